@@ -2,7 +2,7 @@
 
 | Target | Result |
 |---|---|
-| Settled within 60 s during the loss | **Missed** in the last run on real machines: 64 s, from 95. The last three changes below came after it, and are not measured there |
+| Settled within 60 s during the loss | **Missed** in the last run on real machines: 64 s, from 95. The changes under "What the second run showed" came after it, and are not measured there |
 | Acknowledgment p99 under 2 s | Met over the whole loss: 0.77 s, from 1.67. **Missed** in its worst 10 s: 2.3 s, from 11.8 |
 | Cut until the last merge in 6 s | Met without a fault: 4.5 s. **Missed** during the loss: 18 s |
 | No collector reads all node or stream records | Met, except at a stop without a combiner that answers, and for a data directory with files that lacks its record |
@@ -11,7 +11,7 @@
 | 45 s with simulated workers that are a fifth busy | **Missed:** 47, 48, 56.5 and 73 s in four seeds |
 | 12M spans/s | Not measured |
 
-The real runs had 3,000 collectors, 120 to 123 workers with 2 cores, and 3M spans/s. There was one of each: before these changes, and after the first five and [the coordinator's claim](coordinator-claim.md).
+The real runs had 3,000 collectors, 120 to 123 workers with 2 cores, and 3M spans/s. There was one of each: before these changes, and after nearly all of the first table and [the coordinator's claim](coordinator-claim.md).
 So they do not separate the changes. The figures for single changes are from benchmarks and the simulator.
 
 ## Where the first 55 s went
