@@ -101,7 +101,7 @@ Alerts that are spread over 40 nodes are nearly all a rule's first query on that
 
 **A zone's loss.** With 120 workers and the first two changes, a query node answered 974 queries per second with a p99 of 27 ms. But while a zone was cut off, nearly all alerts on the 41 other nodes timed out for 2 minutes.
 A few workers that had taken over a partition read up to 135 MB/s of remote runs. In one's profile, all 16 slots waited for such reads, and 141 calls for a slot. The page cache omits large pages and long scans, so each call read them again.
-And a canceled query freed its place for another call, while the worker still computed the first. A worker now caches the bytes of remote runs, and a call outlasts its queries. Neither has run through a zone's loss at that size.
+And a canceled query freed its place for another call, while the worker still computed the first. A worker now caches the bytes of remote runs, a call outlasts its queries, and a large residual no longer shares its page with the rows of other rules. None of that has run through a zone's loss at that size.
 
 `/usage` took 1.5 s in the cluster on one machine, where each worker counts 36 partitions, and then 0.04 s.
 

@@ -17,7 +17,7 @@ type Run struct {
 }
 
 func newRunWriter() *sortedtable.Writer {
-	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2})
+	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2, IsolatesLargeRows: true})
 }
 
 // partitionWriters holds the unfinished run of each partition.

@@ -33,3 +33,24 @@ func TestReadsAreCoalesced(t *testing.T) {
 		t.Errorf("scanned %d rows in %d reads, expected %d in 5", len(keys), source.readCount, pageCount)
 	}
 }
+
+func TestLargeRowIsIsolated(t *testing.T) {
+	writer := NewWriter(Options{PageBytes: 100, IsolatesLargeRows: true})
+	for _, row := range []struct {
+		key        string
+		valueBytes int
+	}{{"aa", 1}, {"ab", 1}, {"ac", 1000}, {"ad", 1}} {
+		writer.Add([]byte(row.key), make([]byte, row.valueBytes))
+	}
+	table, err := OpenBytes(writer.Finish())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var keys string
+	for rows := table.Scan(nil, nil); rows.Next(); {
+		keys += string(rows.Key())
+	}
+	if size := table.MeasureScan(KeyRange{Start: []byte("aa"), End: []byte("ab")}); keys != "aaabacad" || size.TotalPageBytes >= 100 {
+		t.Errorf("keys=%q, and a scan of the first row has %d bytes, expected all keys and a small page", keys, size.TotalPageBytes)
+	}
+}

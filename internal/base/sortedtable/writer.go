@@ -23,6 +23,8 @@ type Options struct {
 	// PageBytes is the uncompressed size at which a page ends; 0 means 32 KiB. Rows are never split.
 	PageBytes   int
 	BloomFilter bool
+	// IsolatesLargeRows gives each value of at least PageBytes its own page, so a scan of the preceding keys does not read it.
+	IsolatesLargeRows bool
 	// HashRows enables Writer.RowDigest.
 	HashRows bool
 }
@@ -66,6 +68,9 @@ func (writer *Writer) Add(key, value []byte) {
 	}
 	if writer.options.BloomFilter && (writer.rowCount == 0 || sharedBytes < len(key)) {
 		buffers.keyHashes = append(buffers.keyHashes, xxh3.Hash(key))
+	}
+	if len(value) >= writer.options.PageBytes && writer.options.IsolatesLargeRows && len(buffers.page) > 0 {
+		writer.finishPage()
 	}
 	buffers.lastKey = append(buffers.lastKey[:sharedBytes], key[sharedBytes:]...)
 	if len(buffers.page) == 0 {
