@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -48,6 +45,8 @@ type TraceResult struct {
 	Coverage Coverage
 	// IsOverlapTruncated is true if Traces may lack a trace none of whose matching spans ends in the time range.
 	IsOverlapTruncated bool
+	// HasMoreLongTraces is true if more than MaxLongTraceCount traces would have had to be evaluated for their length.
+	HasMoreLongTraces bool
 	// Partial is nil unless a cost limit has stopped the scan.
 	Partial *PartialScan
 	// UnevaluatedIDs are traces that may match, but exceed the limits of spanset.ErrTraceTooLarge.
@@ -219,54 +218,6 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 		current.addStatuses(result.Traces)
 		return result, nil
 	})
-}
-
-// collectTraces returns the result without its statuses. Only a trace's summary shows that it has expired, or does not match as a whole, so the scan
-// is repeated without the traces that are already summarized until it has query.Limit others, or no more matches.
-func (current *operation) collectTraces(query TraceQuery) (result TraceResult, err error) {
-	var unexpired []traceMatch
-	summariesByID := map[otlp.TraceID]TraceSummary{}
-	for pass := query; len(unexpired) < query.Limit; pass.Limit = min(2*pass.Limit, MaxTraceLimit) {
-		var found traceMatches
-		current.coverage, result.IsOverlapTruncated = Coverage{}, false
-		blocks, err := current.scanRange(&found, &pass)
-		if partial, isPartial := errors.AsType[*PartialScan](err); isPartial {
-			result.Partial, err = partial, nil
-		} else if err == nil && len(found.Overlapping) < pass.Limit {
-			result.IsOverlapTruncated, err = current.addOverlappingTraces(&found, blocks, pass)
-		}
-		if err != nil {
-			return result, err
-		}
-		summaries, err := current.summarizeMatches(found.Overlapping, &query)
-		if isLimitError(err) && len(unexpired)+len(summaries) > 0 {
-			result.Partial = cmp.Or(result.Partial, &PartialScan{Covered: query.Times, cause: errSummaryTimeout})
-			result.Partial.excludeEndTime(found.Overlapping[len(summaries)].EndUnixNanos)
-		} else if err != nil {
-			return result, err
-		}
-		for index, matched := range found.Overlapping[:len(summaries)] {
-			if pass.excludedIDs = append(pass.excludedIDs, matched.ID); summaries[index].isUnevaluated {
-				result.UnevaluatedIDs = append(result.UnevaluatedIDs, matched.ID)
-			} else if summaries[index].SpansetCount > 0 {
-				unexpired, summariesByID[matched.ID] = append(unexpired, matched), summaries[index]
-			}
-		}
-		if len(found.Overlapping) < pass.Limit || result.Partial != nil {
-			break
-		}
-	}
-	for _, matched := range selectNewest(unexpired, query.Limit) {
-		result.Traces = append(result.Traces, summariesByID[matched.ID])
-	}
-	if result.Partial != nil && len(result.Traces) == 0 { // An empty list would look complete.
-		return result, &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: "no match was found, and " + result.Partial.Error()}
-	}
-	if len(result.UnevaluatedIDs) > 0 && len(result.Traces) == 0 {
-		return result, &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: "no match was found, and " + result.DescribeUnevaluated()}
-	}
-	result.Coverage = current.coverage
-	return result, nil
 }
 
 // summarizeMatches is exempt from the scan's cost limits. After an error it returns the summaries of a prefix of matches.

@@ -84,6 +84,9 @@ func listSearchWarnings(result search.TraceResult, limit int) (warnings []string
 		warnings = append(warnings, "the search outside the range reached its limit, "+
 			"so a long trace may be missing if none of its matching spans ends in the range")
 	}
+	if result.HasMoreLongTraces && len(result.Traces) < limit {
+		warnings = append(warnings, fmt.Sprintf("a trace with a span of over 15 minutes may be missing, because only the newest %d were evaluated as a whole", search.MaxLongTraceCount))
+	}
 	if slices.ContainsFunc(result.Traces, hasUnverifiedPeriod) {
 		warnings = append(warnings, "some unmarked traces may lack spans because of an upgrade, a restore or an accepted loss; "+
 			"a lookup by ID reports the period")
