@@ -4,7 +4,7 @@
 |---|---|
 | A split under load, with exact results through a crash at any point | Met in the simulator: a crash of the coordinator, a parent or a child in each state, and random faults |
 | Every window settles within 30 s during a split | Met in the simulator |
-| Data from before one or two splits works everywhere | Met, except for one case of lost metadata, below |
+| Data from before one or two splits works everywhere | Met in the simulator |
 | A restore into another partition count | Met |
 | Merge's partitions grow too | Not built. Status warns when they are the limit |
 | A split at full size | Not measured |
@@ -32,6 +32,6 @@ a tuple all cross windows. Each would need a handover between partitions. Merge 
 
 ## Known limits
 
-- If metadata is recovered from before a split, the forgotten partitions' blocks are adopted from the workers' disks, but not from the bucket.
+- If metadata is recovered from before a split, the forgotten partitions' blocks are adopted. Their originals stay in the bucket until another split adds those partitions again.
 - A parent keeps the span identities of its children's traces until their windows close, because an identity does not reveal its trace. Its memory falls only after the lateness.
 - The objects from before a split stay with the old partitions, which compact and audit more than the new ones until those expire.

@@ -127,6 +127,11 @@ func (run *adoption) listOrphans() ([]*state.Object, error) {
 		return orphans, err
 	}
 	bucket, err := run.objects.FetchBucketInventory(run.collection, nil, origins)
+	if err == nil {
+		var forgotten []*state.Object
+		forgotten, err = run.objects.FetchForgottenUploads(run.index, run.snapshot.Settings.PartitionCount, origins)
+		bucket.Uploaded = append(bucket.Uploaded, forgotten...)
+	}
 	cutoff := max(run.firstWindow, listPolicies(run.snapshot)[0].findCutoff())
 	for _, stored := range bucket.Uploaded {
 		if stored.MaxTime >= cutoff && run.snapshot.FindObject(stored.Name) == nil && !origins.IsFromCopy(stored) {

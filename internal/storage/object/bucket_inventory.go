@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -56,6 +57,30 @@ func (client *Client) FetchBucketInventory(
 		}
 	}
 	return inventory, nil
+}
+
+// FetchForgottenUploads returns the uploaded trace blocks of those descendants of partition that a layout of partitionCount
+// partitions lacks, because the metadata has forgotten a split. It must follow FetchBucketInventory, which checks the bucket.
+func (client *Client) FetchForgottenUploads(partition, partitionCount int, origins Origins) ([]*state.Object, error) {
+	var inventory BucketInventory
+	for _, directory := range origins.listBucketDirectories() {
+		// A claim precedes a partition's first upload, and claims are far fewer than blocks.
+		prefix := fmt.Sprintf("%s/retention/%s.", directory, state.CollectionBlocks)
+		claims, err := client.bucket.List(prefix)
+		if err != nil {
+			return nil, fmt.Errorf("list %s: %w", prefix, err)
+		}
+		for descendant := partition + partitionCount; descendant < state.MaxPartitionCount; descendant += partitionCount {
+			claimPrefix := fmt.Sprintf("%s%d-", prefix, descendant)
+			if !slices.ContainsFunc(claims, func(key string) bool { return strings.HasPrefix(key, claimPrefix) }) {
+				continue
+			}
+			if err := client.addDirectory(&inventory, directory, state.CollectionBlocks.SelectPartition(descendant), nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return inventory.Uploaded, nil
 }
 
 // checkBucketIsShared fails unless this worker's bucket has the marker of directory, and is that of the other workers.
