@@ -86,8 +86,10 @@ func (snapshot *Snapshot) GetForkedLayout() Layout {
 func (snapshot *Snapshot) completeCursors() {
 	layout, cursors := snapshot.Settings.GetLayout(), &snapshot.Cursors
 	count := layout.CountPartitions()
-	if layout.CountSplits() == 0 || len(cursors.Decide) == count && !snapshot.HasUnforkedPartition() && len(cursors.Store) == count &&
-		len(cursors.Compact) == count && len(cursors.Exports[KindForward]) == count {
+	// The parents fork in any order, so the length of a slice does not show that each of its cursors has a record.
+	hasAllRecords := func(kind Kind) bool { return len(snapshot.records[kind]) == count }
+	if layout.CountSplits() == 0 ||
+		hasAllRecords(KindDecide) && hasAllRecords(KindStore) && hasAllRecords(KindCompact) && len(cursors.Exports[KindForward]) == count {
 		return
 	}
 	cursors.Decide, cursors.Store, cursors.Compact = extendCursors(cursors.Decide, count), extendCursors(cursors.Store, count), extendCursors(cursors.Compact, count)

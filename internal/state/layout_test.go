@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/meta"
 )
 
 func TestLayoutSelectsThePartitionOfAHashAndItsAncestors(t *testing.T) {
@@ -75,5 +77,36 @@ func TestLayoutValidation(t *testing.T) {
 	}
 	if err := (Layout{1, 24, 240}).Validate(); err != nil {
 		t.Error(err)
+	}
+}
+
+// Partition 3 has cursors while partition 2 has none.
+func TestChildAwaitsItsForkAfterALaterParentHasForked(t *testing.T) {
+	snapshot := newSnapshot(Settings{PartitionCount: 2})
+	applyWrites := func(values map[string]any) {
+		var entries []meta.Entry
+		for key, value := range values {
+			entries = append(entries, meta.Entry{Key: key, Value: Encode(value), Revision: snapshot.Revision + 1})
+		}
+		changes := recordGroups{}
+		changes.addFollowed(entries, 0)
+		var err error
+		if snapshot, err = snapshot.applyChanges(snapshot.Revision+1, changes); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeCursors := func(partition int) {
+		cursor := StepCursor{Watermark: Watermark{Cut: 5}}
+		applyWrites(map[string]any{
+			KindDecide.FormatName(partition).Key(): cursor, KindStore.FormatName(partition).Key(): cursor,
+			KindCompact.FormatName(partition).Key(): CompactCursor{},
+		})
+	}
+	writeCursors(0)
+	writeCursors(1)
+	applyWrites(map[string]any{CoordinatorRecord.Key(): Coordinator{SettingsChange: &SettingsChange{Layout: Layout{2, 4}}}})
+	writeCursors(3)
+	if !snapshot.AwaitsFork(2) || snapshot.AwaitsFork(3) || snapshot.Cursors.Store[2].Cut != 5 {
+		t.Errorf("the cursors are %+v, expected only those of partition 2 to be derived from its parent's", snapshot.Cursors)
 	}
 }

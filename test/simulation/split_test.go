@@ -157,8 +157,9 @@ func TestSplitOutlastsACrashInEachState(t *testing.T) {
 		},
 	}
 	targets := map[string]func(*state.Coordinator) string{
-		"coordinator": func(record *state.Coordinator) string { return record.Leader.ID },
-		"parent":      func(record *state.Coordinator) string { return record.Assignments[1] },
+		"coordinator":  func(record *state.Coordinator) string { return record.Leader.ID },
+		"first parent": func(record *state.Coordinator) string { return record.Assignments[0] },
+		"last parent":  func(record *state.Coordinator) string { return record.Assignments[1] },
 		"child": func(record *state.Coordinator) string {
 			return cmp.Or(record.Followers[3], record.Assignments[len(record.Assignments)-1])
 		},
@@ -243,7 +244,6 @@ func TestTracesContinueAcrossTwoSplits(t *testing.T) {
 func TestRetryAfterSplitIsADuplicate(t *testing.T) {
 	runWithSettings(t, 1, func(settings *state.Settings) { useTwoPartitions(settings); settings.Lateness = 5 * time.Minute }, func(cluster *cluster) {
 		const offset = 22 * time.Minute
-		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 		var logged, future []testSpan
 		for _, id := range listSpreadTraces(1, 8) {
 			logged = append(logged, testSpan{traceID: id, endTime: cluster.Now()})
@@ -399,10 +399,19 @@ func TestRestoreIntoAnotherPartitionCount(t *testing.T) {
 
 // rollBackMetadata takes its log after 4 to 5 minutes, and recovers from it 11 minutes later.
 func TestOlderMetadataKeepsDataAroundASplit(t *testing.T) {
-	for name, delay := range map[string]time.Duration{"split in the log": 3*time.Minute + 30*time.Second, "forgotten split": 6 * time.Minute} {
+	for name, test := range map[string]struct {
+		splitDelay time.Duration
+		hasBucket  bool
+	}{
+		"split in the log": {3*time.Minute + 30*time.Second, false}, "forgotten split": {6 * time.Minute, false},
+		"forgotten split with uploads": {6 * time.Minute, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runShortMemorySeeds(t, max(*seedCount/50, 1), func(cluster *cluster) {
-				cluster.startActivity(delay, func() { cluster.splitPartitions(3) })
+				if test.hasBucket {
+					cluster.startBucket(time.Minute)
+				}
+				cluster.startActivity(test.splitDelay, func() { cluster.splitPartitions(3) })
 				run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0, 0}}
 				cluster.compareOldData(run.rollBackMetadata(func() {}))
 				cluster.waitUntil(15*time.Minute, cluster.checkAdoptionHasEnded)
@@ -464,4 +473,44 @@ func TestInvalidPartitionCountIsRefused(t *testing.T) {
 		}
 		cluster.failures = append(cluster.failures, cluster.checkNoChangeIsPending())
 	})
+}
+
+// The second part is computed after the split, or before it and committed afterwards.
+func TestLargeRecordFinishesInTheLayoutOfItsFirstPart(t *testing.T) {
+	for name, setBlocked := range map[string]func(*machine, bool){
+		"blocked verdicts": func(target *machine, isBlocked bool) { target.isReduceSlow = isBlocked },
+		"blocked commit": func(target *machine, isBlocked bool) {
+			if target.slowStep = ""; isBlocked {
+				target.slowStep = state.KindStream
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSettings(t, 0, func(settings *state.Settings) { settings.PartitionCount = 16 }, func(cluster *cluster) {
+				var spans []testSpan
+				for index := range 200 {
+					spans = append(spans, cluster.buildPayloadSpan(index, 3))
+					spans[index].isError = index%2 == 0
+				}
+				spans[1].payload = cluster.generateRandomBytes(13 << 20)
+				cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], spans)
+				isPartlyReleased := func() bool {
+					return slices.ContainsFunc(cluster.readSnapshot().Streams, func(stream *state.Stream) bool { return stream.ReducedPartitionCount > 0 })
+				}
+				for deadline := cluster.Now().Add(2 * time.Minute); !isPartlyReleased() && cluster.Now().Before(deadline); {
+					cluster.sleep(time.Millisecond)
+				}
+				for _, target := range cluster.machines {
+					setBlocked(target, true)
+				}
+				if cluster.splitPartitions(2); !isPartlyReleased() {
+					t.Error("no record is partly released after the split, expected one")
+				}
+				for _, target := range cluster.machines {
+					setBlocked(target, false)
+				}
+				cluster.checkPromises()
+			})
+		})
+	}
 }

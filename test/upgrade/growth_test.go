@@ -142,7 +142,7 @@ func (cluster *growingCluster) addWorker(t *testing.T, index, firstPort int) {
 	for offset, flag := range []string{"--listen", "--api-listen", "--monitor-listen"} {
 		values[flag] = fmt.Sprint("127.0.0.1:", firstPort+index*addedWorkerPortCount+offset)
 	}
-	added := localcluster.Node{ID: id, DataDirectory: directory, LogPath: directory + ".log"}
+	added := localcluster.Node{ID: id, Roles: strings.Split(values["--roles"], ","), DataDirectory: directory, LogPath: directory + ".log"}
 	for _, argument := range template.Command {
 		if flag, _, _ := strings.Cut(argument, "="); values[flag] != "" {
 			added.Command = append(added.Command, flag+"="+values[flag])
