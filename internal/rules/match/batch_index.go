@@ -30,11 +30,12 @@ type targetFinder func(position Position) []int32
 func (b *BatchEvaluator) distributeRows(list keyList, positions []Position, findTargets targetFinder) []int32 {
 	keys, positions := b.findRoutes(list, positions, findTargets)
 	var buckets []bucket
-	if len(b.routes) == 2 {
-		buckets = append(b.buckets[:0], bucket{end: uint32(len(keys)), key: 1})
-	} else if hasLongRuns(keys) { // As with the rows of one resource.
+	switch {
+	case len(b.routes) == 2: // All rows have route 1.
+		buckets = []bucket{{end: uint32(len(keys)), key: 1}}
+	case hasLongRuns(keys): // As with the rows of one resource.
 		buckets = b.findRuns(keys)
-	} else {
+	default:
 		buckets = b.findBuckets(keyList{keys, len(b.routes)})
 		positions = b.sortByBucket(keys, positions, buckets)
 	}
