@@ -90,6 +90,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Sample rules and trace bounds](sample-rules.md)
 - [Reduce on all cores](parallel-reduce.md)
 - [What rules share](shared-rules.md)
+- [Requests, rules and a collector's fixed costs](requests-and-rules.md)
 - [What a large rule costs the others](large-rule-pace.md)
 - [50,000 rules, and a change every minute](large-rule-sets.md)
 - [Hash aggregation, against sort-merge](sort-merge-aggregation.md)
