@@ -16,6 +16,9 @@ Commands:
   prepare      Once: write the certificates, the token and the rules to setup_dir. Copy that to every machine.
   start        On every machine: start its sampler, and those of its nodes that are not running.
   apply-rules  Once: wait until every node is live, and apply setup_dir/rules.
+  preload      Optional, once, on a meta node's machine: add the catalog of a full retention at the workload's --rate.
+  preload-archive
+               Optional, after that, on every machine: add the archive filters of that retention to its workers' partitions.
   run          On every machine: start its generators and its part of schedule, in the background. It needs start.
   check        Once: wait for the last seal, and check the cluster against all ledger-*.json in output_dir.
   report       Once: print where the time went in each of periods, from all CSV files below output_dir. It needs start.
@@ -220,6 +223,21 @@ run_apply_rules() {
 		count=$("$spanfold" status "${api[@]}" --output json | grep -oE '"(accepting|live)": *true' | wc -l) || true
 	done
 	"$spanfold" rules apply "$setup_dir/rules" --rollout 0s "${api[@]}" | tail -n 3
+}
+
+# Arguments: COMMAND [FLAG...]
+preload_retention() {
+	[[ $workload_flags =~ --rate[\ =]([0-9]+) ]]
+	"$spanfold-bench" "$@" --join "$meta_addresses" --tls-dir "$setup_dir/${host:?}" --span-rate "${BASH_REMATCH[1]}"
+}
+
+run_preload() { preload_retention preload; }
+
+run_preload_archive() {
+	local index
+	for index in "${!worker_list[@]}"; do
+		[[ ${worker_list[index]} != "${host:?}" ]] || preload_retention preload-archive --worker "worker-$index" --data-dir "$data_dir/worker-$index"
+	done
 }
 
 run_change_rules() {
