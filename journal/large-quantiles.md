@@ -81,6 +81,9 @@ The same benchmark, as the mean of three iterations at a load average of 5, in s
 | 10,000 | 1.45 | 0.033 |
 | 500,000 | 0.62 | 0.018 |
 
+One run on one machine had 150,000 spans/s, late spans, `--large-rule-bytes=524288`, 500 alerts per second and a killed worker. Its workers trimmed at least 9 times, twice with cached bands.
+No query failed, and the check of 109 rule versions found no violation. No window of 250M values has been run.
+
 ## Wrong guess
 
 The merge was assumed to take about 130 ns per value. It takes 280 to 950, because its loser tree has a leaf for every residual, and not for every shard.
