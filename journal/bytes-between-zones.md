@@ -1,5 +1,7 @@
 # Fewer bytes between zones
 
+**The compression of appends against each other was replaced** by [longer dictionaries](long-dictionaries.md).
+
 | Target | Result |
 |---|---|
 | 120 bytes per span at the reference size, from 143 | **Not measured at that size.** These changes save 18 bytes in the fleet shape and 26 with the capture, which would leave about 125 before the combiners' gain |
