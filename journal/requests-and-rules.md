@@ -56,7 +56,9 @@ The three steps with 14,000 rules are from two consecutive profiles, in which th
 | Capture | 10.3, 9.9, 10.1 | 10.1, 9.5, 10.0 |
 | Tiny requests | 31.3, 29.2, 30.2 | 30.5, 29.2, 29.5 |
 
-That is 2 to 3%, which is within the noise of one pair, although no pair is worse.
+That is 2 to 3%, which is within the noise of one pair, although no pair is worse. The last pair of the first two rows was sealed and checked, without a violation.
+
+A new compiler profile, taken at 509fd084, gave 11.6 and 10.8 µs in the fleet shape, against 11.5 and 11.6 with the old one, in four simultaneous runs. That is no resolved gain.
 
 ## Memory
 
