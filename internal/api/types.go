@@ -134,6 +134,8 @@ type Status struct {
 	WaitingFor []string `json:"waiting_for"`
 	// Warnings lists the risks in the cluster's configuration.
 	Warnings []string `json:"warnings,omitempty"`
+	// Consequences is the sentence on data safety and ingest with which each of Problems ends.
+	Consequences string `json:"consequences,omitempty"`
 	// Problems lists the conditions that an operator should know of.
 	Problems               []string          `json:"problems"`
 	RejectedSpansByService map[string]uint64 `json:"rejected_spans_by_service,omitempty"`

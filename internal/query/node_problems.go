@@ -11,6 +11,7 @@ const (
 	// A problem that more than maxNamedNodes nodes share is listed once, with that many of their IDs.
 	maxNamedNodes      = 3
 	unreachableProblem = "does not answer the coordinator's polls"
+	pausedProblem      = "is paused for most of the time, which delays the steps that it runs"
 	legacyProblem      = unreachableProblem + ", and last started with release 0.4.0 or earlier, whose version is too old for this cluster"
 )
 
@@ -36,6 +37,8 @@ func formatNodeProblem(subject, id, text string) string {
 	switch text {
 	case unreachableProblem:
 		return api.AddRemedy(subject+": "+text, formatRestartRemedy(id))
+	case pausedProblem:
+		return api.AddRemedy(subject+": "+text, "check its CPU quota, and whether its host swaps or is overloaded; or replace it")
 	case legacyProblem:
 		return api.AddRemedy(subject+": "+text, "stop it, replace its executable, and "+formatRestartRemedy(id))
 	}

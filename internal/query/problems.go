@@ -128,8 +128,10 @@ func addConsequences(status *api.Status, snapshot *state.Snapshot, reports map[s
 	if countMissingUploads(reports) > 0 {
 		safety = "Some acknowledged data is lost, unless the missing uploads are restored, and the disks of any failed nodes may be needed too"
 	}
-	consequences := fmt.Sprintf(". %s; %s.", safety, describeIngest(status))
+	if len(status.Problems) > 0 {
+		status.Consequences = fmt.Sprintf("%s; %s.", safety, describeIngest(status))
+	}
 	for index := range status.Problems {
-		status.Problems[index] += consequences
+		status.Problems[index] += ". " + status.Consequences
 	}
 }

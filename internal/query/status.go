@@ -63,6 +63,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 	addNodes(&status, snapshot, reports)
 	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
 	status.Warnings = append(status.Warnings, listCapacityWarnings(snapshot, reports)...)
+	status.Warnings = append(status.Warnings, listSlowWorkerWarnings(snapshot, reports)...)
 	addWorkerStatus(&status)
 	addHostStatus(&status, snapshot, reports)
 	addStorageStatus(&status, snapshot, reports)
@@ -138,6 +139,9 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 				problems.add(record.ID, report.MetadataProblem)
 			}
 			problems.add(record.ID, report.Problems...)
+			if isPaused(report) {
+				problems.add(record.ID, pausedProblem)
+			}
 		} else if !snapshot.IsReachable(record.ID) && record.IsLegacy() {
 			problems.add(record.ID, legacyProblem)
 		} else if !snapshot.IsReachable(record.ID) {

@@ -2,6 +2,7 @@ package roles
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/steptime"
@@ -17,7 +18,12 @@ type delayTracker struct {
 	environment *state.Environment
 	lastCut     int64
 	awaited     []awaitedCommit
+	// newest holds the longest delay of each step for the newest cut that one of its tasks has committed.
+	newest    map[steptime.Step]cutDelay
+	published atomic.Pointer[map[steptime.Step]time.Duration]
 }
+
+type cutDelay struct{ cutUptime, delay time.Duration }
 
 type awaitedCommit struct {
 	step        steptime.Step
@@ -39,9 +45,40 @@ func (tracker *delayTracker) observeSnapshot(snapshot *state.Snapshot, isOwn fun
 		isCommitted := commit.isCommitted(snapshot)
 		if isCommitted {
 			tracker.environment.StepTimes.AddDelay(commit.step, now-commit.cutUptime)
+			tracker.recordNewest(commit, now)
 		}
 		return isCommitted
 	})
+	tracker.publishDelays(now, time.Minute+snapshot.Settings.FlushInterval)
+}
+
+func (tracker *delayTracker) recordNewest(commit awaitedCommit, now time.Duration) {
+	if tracker.newest == nil {
+		tracker.newest = map[steptime.Step]cutDelay{}
+	}
+	if commit.cutUptime >= tracker.newest[commit.step].cutUptime {
+		tracker.newest[commit.step] = cutDelay{cutUptime: commit.cutUptime, delay: now - commit.cutUptime}
+	}
+}
+
+// publishDelays includes the cuts that are still awaited, so a stalled step's delay grows. It omits a step whose last
+// commit is older than maxAge, as after the move of a partition.
+func (tracker *delayTracker) publishDelays(now, maxAge time.Duration) {
+	delays := map[steptime.Step]time.Duration{}
+	for step, newest := range tracker.newest {
+		if now-newest.cutUptime-newest.delay <= maxAge {
+			delays[step] = newest.delay
+		}
+	}
+	for _, commit := range tracker.awaited {
+		delays[commit.step] = max(delays[commit.step], now-commit.cutUptime)
+	}
+	tracker.published.Store(&delays)
+}
+
+// getDelays serves transport.MethodGetStepDelays. It is safe for concurrent use.
+func (tracker *delayTracker) getDelays(struct{}) (*map[steptime.Step]time.Duration, error) {
+	return tracker.published.Load(), nil
 }
 
 func (tracker *delayTracker) awaitCut(snapshot *state.Snapshot, cut *state.Cut, isOwn func(*state.Snapshot, int) bool) {

@@ -43,5 +43,20 @@ func TestEachStepsDelayRunsFromTheCut(t *testing.T) {
 		if actual := totals[step].Delays; actual.Count != 1 || actual.SumSeconds != float64(index+1) {
 			t.Errorf("%s has %d delays of %g s, expected one of %d s", step, actual.Count, actual.SumSeconds, index+1)
 		}
+		if actual := (*tracker.published.Load())[step]; actual != time.Duration(index+1)*time.Second {
+			t.Errorf("the published delay of %s is %s, expected %d s", step, actual, index+1)
+		}
+	}
+
+	// No task commits the next cut, and reduce has no input in it.
+	stalledCut := &state.Cut{Watermark: state.Watermark{Cut: 30}}
+	snapshot.Coordinator.Latest, snapshot.Cuts = *stalledCut, append(snapshot.Cuts, stalledCut)
+	for range 2 {
+		clock.uptime += time.Hour
+		tracker.observeSnapshot(snapshot, func(*state.Snapshot, int) bool { return true })
+	}
+	actual := *tracker.published.Load()
+	if _, hasReduce := actual[steptime.Reduce]; hasReduce || actual[steptime.Decide] != time.Hour {
+		t.Errorf("the published delays are %v, expected 1h for decide and none for reduce", actual)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // dispatchInterval is the least time between two snapshots of a worker's tasks. The first commit of a burst is
@@ -69,6 +70,7 @@ func (worker *worker) startDispatch() {
 	environment := worker.node.environment
 	var tickTime time.Duration
 	delays := delayTracker{environment: environment}
+	transport.HandleJSON(environment.Network, transport.MethodGetStepDelays, delays.getDelays)
 	worker.node.loops.Start("wake tasks", dispatchInterval, func() error {
 		environment.Follower.Changed.Wait(max(tickTime+state.Tick-environment.Scheduler.Uptime(), state.Tick/10))
 		snapshot, confirmedAt := environment.Follower.GetLatest()

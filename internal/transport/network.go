@@ -58,6 +58,7 @@ const (
 	MethodQueryMetrics
 	MethodRelayPolls
 	MethodAwaitAnswers
+	MethodGetStepDelays
 	methodCount
 )
 
@@ -96,6 +97,7 @@ var methodNames = [methodCount]string{
 
 	MethodFinalizeLargeWindow: "finalize_large_window",
 	MethodConfirmNodes:        "confirm_nodes",
+	MethodGetStepDelays:       "get_step_delays",
 
 	MethodCommitBatched:      "commit_batched",
 	MethodRelayPolls:         "relay_polls",

@@ -3,6 +3,7 @@ package platform
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,6 +19,8 @@ const (
 	maxTimerDelay = 5 * time.Millisecond
 	// probeIterationCount takes about 10 µs.
 	probeIterationCount = 5000
+	// CPUSample.LoadPercent covers loadSampleCount samples, and PausedPercent pauseSampleCount.
+	loadSampleCount, pauseSampleCount = 30, 9
 )
 
 // CPUSample separates the speed of a process's CPU from its load. The zero value means that both are unknown.
@@ -27,6 +30,11 @@ type CPUSample struct {
 	ProbeDuration time.Duration `json:"probe_duration,omitempty"`
 	// BusyPercent is the process's CPU time, in percent of the time in which it could run. 100 is one core.
 	BusyPercent int `json:"busy_percent,omitempty"`
+	// LoadPercent is the CPU time of the recent samples, in percent of what all processors could have run.
+	LoadPercent int `json:"load_percent,omitempty"`
+	// PausedPercent is a lower bound on the share of the time in which the process is not scheduled. It is the median of
+	// the recent samples, so a single pause does not show.
+	PausedPercent int `json:"paused_percent,omitempty"`
 }
 
 // MeasureCPUTime returns the user and system time of this process.
@@ -60,6 +68,21 @@ func (totals *probeTotals) computeSample() CPUSample {
 	}
 }
 
+// summarizeHistory returns the sample of the last element of history, with the measurements that cover several.
+func summarizeHistory(history []probeTotals, processorCount int) CPUSample {
+	var runnableTime, cpuTime time.Duration
+	var pausedPercents [pauseSampleCount]int
+	for index, totals := range history {
+		runnableTime, cpuTime = runnableTime+totals.runnableTime, cpuTime+totals.cpuTime
+		pausedPercents[index%pauseSampleCount] = int(100 * (totals.wallTime - totals.runnableTime) / totals.wallTime)
+	}
+	slices.Sort(pausedPercents[:])
+	sample := history[len(history)-1].computeSample()
+	sample.LoadPercent = min(int(100*cpuTime/runnableTime)/processorCount, 100)
+	sample.PausedPercent = pausedPercents[pauseSampleCount/2]
+	return sample
+}
+
 // probeState keeps the compiler from removing the computation.
 var probeState atomic.Uint64
 
@@ -79,12 +102,14 @@ func StartCPUProbe(ctx context.Context) func() CPUSample {
 	latest.Store(&CPUSample{})
 	go func() {
 		var totals probeTotals
+		var history []probeTotals
 		for previousTime, previousCPUTime := time.Now(), MeasureCPUTime(); ctx.Err() == nil; {
 			time.Sleep(probeInterval)
 			now, cpuTime := time.Now(), MeasureCPUTime()
 			totals.addProbe(now.Sub(previousTime), cpuTime-previousCPUTime, timeComputation(), runtime.GOMAXPROCS(0))
 			if previousTime, previousCPUTime = now, cpuTime; totals.wallTime >= CPUSampleInterval {
-				sample := totals.computeSample()
+				history = append(history[max(len(history)+1-loadSampleCount, 0):], totals)
+				sample := summarizeHistory(history, runtime.GOMAXPROCS(0))
 				latest.Store(&sample)
 				totals = probeTotals{}
 			}

@@ -15,7 +15,7 @@ var (
 	readPatterns   = []string{
 		"GET /spanfold/v1/results", "GET /spanfold/v1/windows", "GET /spanfold/v1/traces/{id}", "GET /spanfold/v1/status",
 		"GET /spanfold/v1/traces/{id}/spans", "GET /spanfold/v1/usage", "POST /spanfold/v1/rules/preview", "/prometheus/", "/tempo/", "GET /metrics",
-		"GET /spanfold/v1/upgrade", "GET /spanfold/v1/settings",
+		"GET /spanfold/v1/upgrade", "GET /spanfold/v1/settings", "GET /spanfold/v1/pipeline",
 	}
 	// rulePatterns need the read scope or the scope of any team. A handler that changes rules also calls authorizeRuleChange.
 	rulePatterns = []string{

@@ -32,6 +32,7 @@ func limitCostlyRoutes(handler http.Handler, limiter *cpulimit.Limiter) http.Han
 	mux.Handle("/", handler)
 	mux.Handle("GET /spanfold/v1/results", limitConcurrency(paceRequests(handler, limiter), maxConcurrentResultQueries))
 	mux.Handle("GET /spanfold/v1/usage", limitConcurrency(paceRequests(handler, limiter), maxConcurrentResultQueries))
+	mux.Handle("GET /spanfold/v1/pipeline", limitConcurrency(handler, maxConcurrentResultQueries))
 	mux.Handle("POST /spanfold/v1/rules", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/diff", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/preview", limitConcurrency(handler, maxConcurrentRuleUploads))

@@ -12,6 +12,7 @@ import (
 func addWebRoutes(mux *http.ServeMux, service *query.Service) {
 	mux.HandleFunc("GET /{$}", webui.ServeFile)
 	mux.HandleFunc("GET /static/{name}", webui.ServeFile)
+	mux.Handle("GET /spanfold/v1/pipeline", serveJSON(func(*http.Request) (any, error) { return service.GetPipeline() }))
 	meter := query.NewUsageMeter(service)
 	mux.Handle("GET /spanfold/v1/usage", serveJSON(func(request *http.Request) (any, error) {
 		parameters, err := parseParameters(request, "state")

@@ -1,10 +1,13 @@
-// Package webui serves the web page. Its files are static and hold no cluster data: the page reads the native API.
+// Package webui serves the web page. Its files are static and hold no cluster data: the page reads the native API, and
+// the Tempo API for searches.
 //
 // The URL holds the view and its parameters, so an alert can link to it. A visible tab refreshes every 10 s, or after
 // ten times the duration of a slower load, up to 30 s. The rules' usage is refreshed every 5 minutes. A stored trace
 // loads once, and again when its ID is submitted. A request fails once the server has sent nothing for 60 s, or 10 s
-// for the status, and the page then says when its data was received. The cluster's health is refreshed separately, and
-// is unknown after a failed request or when it is 25 s old.
+// for the status and the pipeline, and the page then says when its data was received. The cluster's health is refreshed separately, and
+// is unknown after a failed request or when it is 25 s old. A search runs only when it is submitted.
+//
+// What the URL lacks, such as filters, the focus and the selected span, is saved with the history entry.
 //
 // # Charts
 //
@@ -24,7 +27,7 @@
 // # Traces
 //
 // The view shows the trace's status, why it is incomplete if it is, and how many spans were folded. It selects the
-// first error span. Only the rows in the viewport are rendered, so a trace may have 100,000 spans. Timestamps and
+// deepest error span. Only the rows in the viewport are rendered, so a trace may have 100,000 spans. Timestamps and
 // integer attributes keep all 64 bits.
 //
 // The inputs select spans:

@@ -20,13 +20,47 @@ interface ClusterStatus {
   window_seconds: number;
   settled_before: number;
   sealed_before: number;
+  hold_seconds: number;
+  join_settled_before: number;
   problems: string[];
+  consequences?: string;
+  warnings?: string[];
   waiting_for?: string[];
   rejected_spans_by_service?: Record<string, number>;
   redundant: boolean;
   copies_verified_at?: number;
   storage?: { stored_bytes: number; capacity_bytes: number; required_bytes: number };
   nodes: ClusterNode[];
+}
+
+interface PipelineStep {
+  name: string;
+  median_seconds: number;
+  max_seconds: number;
+  slowest_worker: string;
+}
+
+interface PipelineWorker {
+  id: string;
+  zone?: string;
+  state: string;
+  partition_count: number;
+  delay_seconds?: Record<string, number>;
+  cpu_percent?: number;
+  paused_percent?: number;
+  memory_percent?: number;
+}
+
+interface Pipeline {
+  steps: PipelineStep[];
+  workers: PipelineWorker[];
+  unmeasured_worker_count: number;
+  collectors: ClusterNode[];
+  collector_count: number;
+  accepting_count: number;
+  spans_per_second: number;
+  max_spans_per_second: number;
+  storage?: ClusterStatus["storage"];
 }
 
 interface ClusterWindow {
@@ -49,6 +83,11 @@ interface Rule {
   group_by?: string[];
   expr: string;
   interval_seconds: number;
+}
+
+interface RuleChange {
+  before?: Rule;
+  after?: Rule;
 }
 
 interface RuleSet {
@@ -145,11 +184,46 @@ interface Trace {
   trace: { resourceSpans: ResourceSpans[] };
 }
 
+interface TempoResponse<Document> {
+  document: Document;
+  warning: string;
+}
+
+interface ScanMetrics {
+  inspectedBytes: string;
+  completedJobs: number;
+  totalJobs: number;
+}
+
+interface SearchTrace {
+  traceID: string;
+  rootServiceName: string;
+  rootTraceName: string;
+  startTimeUnixNano: string;
+  durationMs: number;
+  spanSets: { matched: number; spans?: { spanID: string; name: string; attributes?: Required<KeyValue>[] }[] }[];
+}
+
+interface SearchResponse {
+  traces: SearchTrace[];
+  metrics: ScanMetrics;
+}
+
+interface MetricsResponse {
+  series?: { labels: Required<KeyValue>[]; value?: number; margin?: number }[];
+  metrics: ScanMetrics;
+  accuracy: string;
+  status?: string;
+  message?: string;
+}
+
 /** One page of the application. */
 interface View {
   element: HTMLElement;
   /** Fetches and shows the data. It resolves to true if the data must be refreshed periodically. */
   loadData(signal: AbortSignal): Promise<boolean>;
+  /** False if loadData is too costly to repeat without the user. */
+  retriesFailedLoad?: boolean;
   /** Like loadData, but refreshed independently, so a slow or failed query does not delay it. */
   loadHealth?(signal: AbortSignal): Promise<boolean>;
 }

@@ -101,9 +101,30 @@ func (page *browser) readTexts(selector string) []string {
 // waitForText waits until an element that selector matches contains expected, in which * matches any text.
 func (page *browser) waitForText(selector, expected string) {
 	page.tb.Helper()
+	page.repeatUntilText("", selector, expected)
+}
+
+// resubmitExpression submits a search again, once its load has ended.
+const resubmitExpression = `document.querySelector("main[aria-busy=false] .search-form")?.requestSubmit(), 0`
+
+// waitForSearchResult submits the search again after a load without expected, which a busy cluster can cause.
+func (page *browser) waitForSearchResult(expected string) {
+	page.tb.Helper()
+	page.repeatUntilText(resubmitExpression, "[aria-label=Traces] tbody", expected)
+}
+
+// repeatUntilText is waitForText, which regularly evaluates retryExpression unless that is empty.
+func (page *browser) repeatUntilText(retryExpression, selector, expected string) {
+	page.tb.Helper()
+	const retryInterval = 5 * time.Second
+	retryTime := time.Now()
 	pattern := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(expected), `\*`, ".*"))
 	waitUntil(page.tb, func() error {
 		if actual := page.readTexts(selector); !slices.ContainsFunc(actual, pattern.MatchString) {
+			if retryExpression != "" && time.Since(retryTime) > retryInterval {
+				retryTime = time.Now()
+				page.evaluateNumber(retryExpression)
+			}
 			return fmt.Errorf("selector %s has the texts %q, expected %q", selector, actual, expected)
 		}
 		return nil
@@ -115,6 +136,43 @@ func (page *browser) checkElementCount(selector string, minimum, maximum int) {
 	if actual := len(page.readTexts(selector)); actual < minimum || actual > maximum {
 		page.tb.Errorf("selector %s matches %d elements, expected %d to %d", selector, actual, minimum, maximum)
 	}
+}
+
+// evaluateNumber returns the value of a JavaScript expression.
+func (page *browser) evaluateNumber(expression string) float64 {
+	page.tb.Helper()
+	value, err := chromedp.Run(page.ctx, chromedp.Evaluate[float64](expression))
+	requireNoError(page.tb, err)
+	return value
+}
+
+// followLink clicks the first element that selector matches in one script, so a refresh cannot replace it meanwhile.
+func (page *browser) followLink(selector string) {
+	page.tb.Helper()
+	script := fmt.Sprintf(`Number([...document.querySelectorAll(%q)].slice(0, 1).map((element) => {
+		element.focus();
+		element.dispatchEvent(new MouseEvent("click", {bubbles: true, cancelable: true}));
+	}).length)`, selector)
+	clustertest.Waiter{Timeout: waitTimeout}.WaitUntilTrue(page.tb, selector+" exists", func() bool { return page.evaluateNumber(script) == 1 })
+}
+
+// checkPhoneLayout expects the page to fit a width of 390 pixels, with legible text in its charts.
+func (page *browser) checkPhoneLayout(name string) {
+	page.tb.Helper()
+	page.saveScreenshot(name)
+	page.runActions(chromedp.EmulateViewport(390, 1100))
+	defer page.runActions(chromedp.EmulateViewport(1280, 780))
+	waitUntil(page.tb, func() error {
+		const script = `Math.min(1, ...[...document.querySelectorAll(".chart")].map((svg) => svg.clientWidth / svg.viewBox.baseVal.width))`
+		if scale := page.evaluateNumber(script); scale < 0.9 {
+			return fmt.Errorf("a chart of the view %s has the scale %g, expected at least 0.9", name, scale)
+		}
+		return nil
+	})
+	if excess := page.evaluateNumber("document.documentElement.scrollWidth - document.documentElement.clientWidth"); excess > 0 {
+		page.tb.Errorf("the view %s is %g pixels wider than a phone", name, excess)
+	}
+	page.saveScreenshot(name + "-phone")
 }
 
 func (page *browser) saveScreenshot(name string) {

@@ -43,11 +43,16 @@ type fixture struct {
 
 func startFixture(tb testing.TB) *fixture {
 	tb.Helper()
-	cluster := clustertest.StartCluster(tb, localcluster.Options{
+	return startFixtureWithOptions(tb, localcluster.Options{
 		CollectorCount: 2, WorkerCount: 2, RulesPath: "testdata/rules.yaml",
 		NodeArguments:  []string{"--window=" + window.String(), "--lateness=15s", "--flush-interval=3s", "--partitions=2", "--sample-ratio=0"},
 		ExtraArguments: map[string][]string{"collector-1": {"--max-rule-set=1"}},
 	})
+}
+
+func startFixtureWithOptions(tb testing.TB, options localcluster.Options) *fixture {
+	tb.Helper()
+	cluster := clustertest.StartCluster(tb, options)
 	client, err := exporter.Dial(cluster.FindNode("collector-0").OTLPHTTP)
 	requireNoError(tb, err)
 	tb.Cleanup(func() { requireNoError(tb, client.Close()) })

@@ -80,7 +80,7 @@ func runCodeBlocks(t *testing.T, blocks, environment []string) (lines []string) 
 	return nil
 }
 
-func TestGettingStartedLeadsToChartAlertAndTrace(t *testing.T) {
+func TestGettingStartedLeadsFromAlertToFailingSpan(t *testing.T) {
 	t.Parallel()
 	for _, program := range []string{"prometheus", "curl", "jq", "chromium"} {
 		clustertest.FindProgram(t, program)
@@ -102,14 +102,28 @@ func TestGettingStartedLeadsToChartAlertAndTrace(t *testing.T) {
 	page.waitForText("[aria-current=true]", "p99")
 	page.waitForText("tbody", "storefront *s ")
 	page.checkElementCount(".line:has(circle)", 3, 3)
+	page.saveScreenshot("chart")
 
-	page.openURL(findSubmatches(t, `firing payments (\S+)`, output)[0])
-	page.waitForText("tbody", "payments")
+	page.openURL(findSubmatches(t, `firing storefront (\S+)`, output)[0])
+	page.waitForText("tbody", "storefront")
 	page.checkElementCount(".line", 1, 1)
-	page.clickElement(".line a circle")
+	page.followLink(".line a")
 	page.waitForText(".trace-summary", "keep reason: error · spans: 5 stored, 0 folded")
 	page.checkElementCount("[data-state=complete]", 1, 1)
-	page.clickElement(".span-row:last-child")
+	page.waitForText(selectedSpanSelector, "payments")
 	page.waitForText(".details", "exception.message authorize card: connection reset")
 	page.saveScreenshot("trace")
+
+	page.followLink("nav a[href='#overview']")
+	page.waitForText(errorServicesSelector+" tbody", "payments")
+	page.waitForText(errorServicesSelector+" tbody", "storefront")
+	page.waitForText("[aria-label=Throughput]", "spans/s")
+	page.saveScreenshot("overview")
+	page.followLink(errorServicesSelector + " a[href*=storefront]")
+	page.waitForSearchResult("storefront")
+	page.followLink("a[href*=statusMessage]")
+	page.waitForSearchResult("statusMessage=authorize card")
+	page.checkPhoneLayout("search")
+	page.followLink("[aria-label=Traces] td:nth-child(2) a")
+	page.waitForText(".details", "exception.message authorize card: connection reset")
 }

@@ -114,6 +114,9 @@ func (test *fixture) checkRollout(t *testing.T, page *browser) {
 	page.waitForText(".statistic", "1 of 2 collectors hold rule set 2")
 	page.waitForText("[aria-label=Collectors] tbody", "collector-1 outdated – 1 collector-0 current – 2")
 	page.waitForText("[aria-label='Rule sets'] tr", "2 * 1,404")
+	page.waitForText("[aria-label='Changed rules']", "Rule set 2: 1,400 added")
+	page.followLink("[aria-label='Rule sets'] tr:last-child a")
+	page.waitForText("[aria-label='Changed rules']", "Rule set 1: 4 added * route:latency added sales + { kind = server }")
 }
 
 // checkLargeRollout replaces the status response, because 600 processes do not fit on a test machine.
@@ -164,7 +167,8 @@ func (test *fixture) checkInvalidInput(_ *testing.T, page *browser) {
 	page.sendKeys("#trace-form input", "<b>xyz"+kb.Enter)
 	page.waitForText("#error", "<b>xyz*(HTTP 400)")
 	page.openURL(test.formatTraceURL(absentTraceID))
-	page.waitForText("#error", "the cluster has not seen it*spans acknowledged since 20*Z are not visible yet* (HTTP 404)")
+	page.waitForText(".trace-summary", "not stored the cluster has not seen it*spans acknowledged since 20*Z are not visible yet")
+	page.checkTexts("#error:not(:empty)")
 	page.openURL(test.url + "/#rule?name=absent")
 	page.waitForText("main", `has no rule "absent"`)
 	page.openURL(test.url + "/#absent")

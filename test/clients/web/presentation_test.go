@@ -19,7 +19,7 @@ import (
 // programmableAPI serves the page, and API responses that a test can replace while the page is open.
 type programmableAPI struct {
 	server   *httptest.Server
-	handlers sync.Map // http.HandlerFunc by path below api.PathPrefix.
+	handlers sync.Map // http.HandlerFunc by path, without api.PathPrefix.
 }
 
 func startProgrammableAPI(t *testing.T) *programmableAPI {
@@ -131,6 +131,9 @@ func TestPagePresentsResponses(t *testing.T) {
 		"ranked quantile": checkRankedQuantile, "stopped server": checkStoppedServer, "folded trace": checkFoldedTrace,
 		"repeated trace ID": checkRepeatedTraceID, "token scope": checkTokenScope, "rule list": checkRuleListRefresh,
 		"earlier interval": checkEarlierInterval, "unsettled window": checkUnsettledWindow,
+		"deepest error": checkDeepestError, "partial search": checkPartialSearch, "estimated errors": checkEstimatedErrors,
+		"large pipeline": checkLargePipeline, "repeated problems": checkRepeatedProblems, "changed rules": checkChangedRules,
+		"view state": checkViewState, "phone chart": checkPhoneChart, "large graph": checkLargeGraph, "costly error query": checkCostlyErrorQuery,
 	} {
 		t.Run(name, func(t *testing.T) { check(startProgrammableAPI(t), &browser{tb: t, ctx: shared.ctx}) })
 	}
@@ -174,7 +177,7 @@ func checkChangedUnit(mock *programmableAPI, page *browser) {
 	quantile.Quantiles = map[string]string{"0.99": "99000000"}
 	mock.setDurationVersions()
 	mock.openResults(page, histogram, quantile)
-	page.checkTexts("h2:has(+ .chart)", "Duration", "Span count of the histogram")
+	page.checkTexts("h2:has(+ div > .chart)", "Duration", "Span count of the histogram")
 	page.checkContainsText(".chart text", "100 ms")
 }
 
@@ -294,7 +297,7 @@ func checkTokenScope(mock *programmableAPI, page *browser) {
 	page.openURL(mock.server.URL + "/#trace?id=01")
 	page.sendKeys("dialog[open] input:invalid", "ingest"+kb.Enter)
 	page.sendKeys("dialog[open] input:invalid", "read"+kb.Enter)
-	page.waitForText("#error", "HTTP 404")
+	page.waitForText(".trace-summary", "not stored")
 }
 
 func checkRuleListRefresh(mock *programmableAPI, page *browser) {

@@ -1,6 +1,7 @@
-// The client of the native API.
+// The client of the native API and of the Tempo API.
 import { findElement } from "./dom.js";
 
+const TEMPO_PREFIX = "tempo/api/";
 const TOKEN_KEY = "spanfold.token";
 // A request fails once the server has sent nothing for its timeout. A query may scan for long before its first row.
 const STATUS_TIMEOUT_SECONDS = 10;
@@ -65,16 +66,16 @@ async function fetchWithTimeout(url, signal, token, timeoutSeconds) {
 async function fetchText(path, signal, parameters) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
-    const url = `spanfold/v1/${path}?${new URLSearchParams(parameters)}`;
-    const timeoutSeconds = path === "status" ? STATUS_TIMEOUT_SECONDS : QUERY_TIMEOUT_SECONDS;
+    const url = `${path.startsWith(TEMPO_PREFIX) ? "" : "spanfold/v1/"}${path}?${new URLSearchParams(parameters)}`;
+    const timeoutSeconds = ["status", "pipeline"].includes(path) ? STATUS_TIMEOUT_SECONDS : QUERY_TIMEOUT_SECONDS;
     const { response, body } = await fetchWithTimeout(url, signal, token, timeoutSeconds);
     if (response.ok) return { body, headers: response.headers };
     // Status 403 means that the token lacks the read scope.
     const needsToken = response.status === 401 || (response.status === 403 && token !== null);
     if (!needsToken) {
       const isJSON = response.headers.get("Content-Type") === "application/json";
-      const message = isJSON ? JSON.parse(body).error : body.slice(0, 200);
-      throw new Error(`${message} (HTTP ${response.status})`, { cause: response.status });
+      const message = isJSON ? JSON.parse(body).error : body.slice(0, 1000).trim();
+      throw Object.assign(new Error(`${message} (HTTP ${response.status})`, { cause: response.status }), { serverMessage: message });
     }
     if (token === sessionStorage.getItem(TOKEN_KEY)) await (pendingPrompt ??= promptForToken());
   }
@@ -102,6 +103,34 @@ function decodeEscapes(text) {
     (code.length > 1 ? String.fromCodePoint(parseInt(code.slice(1), 16)) : (CONTROL_CHARACTERS[code] ?? code)));
 }
 
+/** @param {Headers} headers */
+const listWarnings = (headers) =>
+  [...(headers.get("Warning") ?? "").matchAll(/199 spanfold "((?:[^"\\]|\\.)*)"/g)].map(([, text]) => decodeEscapes(text));
+
+/** @param {string} path @param {AbortSignal} signal @param {Record<string, string>} parameters */
+async function fetchTempoDocument(path, signal, parameters) {
+  const { body, headers } = await fetchText(TEMPO_PREFIX + path, signal, parameters);
+  return { document: JSON.parse(body), warning: listWarnings(headers).join("; ") };
+}
+
+/** @type {(signal: AbortSignal, parameters: Record<string, string>) => Promise<TempoResponse<SearchResponse>>} */
+export const fetchSearch = (signal, parameters) => fetchTempoDocument("search", signal, parameters);
+
+/** @type {(signal: AbortSignal, parameters: Record<string, string>) => Promise<TempoResponse<MetricsResponse>>} */
+export const fetchTraceMetrics = (signal, parameters) => fetchTempoDocument("metrics/query", signal, parameters);
+
+/** @type {(signal: AbortSignal, range: Record<string, string>) => Promise<TempoResponse<{scopes: {name: string, tags: string[]}[]}>>} */
+export const fetchTagNames = (signal, range) => fetchTempoDocument("v2/search/tags", signal, range);
+
+/** @type {(signal: AbortSignal, field: string, range: Record<string, string>) => Promise<TempoResponse<{tagValues: {type: string, value: string}[]}>>} */
+export const fetchTagValues = (signal, field, range) => fetchTempoDocument(`v2/search/tag/${encodeURIComponent(field)}/values`, signal, range);
+
+/** @type {(signal: AbortSignal) => Promise<Pipeline>} */
+export const fetchPipeline = (signal) => fetchDocument("pipeline", signal);
+
+/** @type {(signal: AbortSignal, parameters: Record<string, string>) => Promise<{number: number, changes: RuleChange[]}[]>} */
+export const fetchRuleHistory = (signal, parameters) => fetchLines("rules/history", signal, parameters);
+
 /** @type {(signal: AbortSignal) => Promise<ClusterStatus>} */
 export const fetchStatus = (signal) => fetchDocument("status", signal);
 
@@ -114,10 +143,8 @@ export const fetchWindows = (signal, start) => fetchLines("windows", signal, { s
  */
 export async function fetchResults(signal, parameters) {
   const { body, headers } = await fetchText("results", signal, parameters);
-  const matches = (headers.get("Warning") ?? "").matchAll(/199 spanfold "((?:[^"\\]|\\.)*)"/g);
   const details = JSON.parse(`[${headers.get("Spanfold-Warning") ?? ""}]`);
-  const warnings = [...matches]
-    .map(([, text], index) => ({ cause: text, ...details[index], text: decodeEscapes(text) }));
+  const warnings = listWarnings(headers).map((text, index) => ({ cause: text, ...details[index], text }));
   return { rows: parseLines(body), warnings };
 }
 
@@ -132,7 +159,7 @@ export const fetchRuleSets = async (signal) => (await fetchDocument("rules", sig
 
 /** @type {(signal: AbortSignal, name: string) => Promise<Rule[]>} */
 export const fetchRuleVersions = async (signal, name) =>
-  (await fetchLines("rules/history", signal, { rule: name })).flatMap((entry) => entry.changes).flatMap((change) => change.after ?? []);
+  (await fetchRuleHistory(signal, { rule: name })).flatMap((entry) => entry.changes).flatMap((change) => change.after ?? []);
 
 /** @type {(signal: AbortSignal, number: number) => Promise<RuleSet>} */
 const fetchRuleSet = (signal, number) => fetchDocument(`rules/${number}`, signal);

@@ -1,9 +1,9 @@
 // SVG charts over time.
-import { createSVGElement } from "./dom.js";
+import { createElement, createSVGElement, findElement } from "./dom.js";
 import { formatDateTime, formatRounded, formatTime } from "./format.js";
 
-const WIDTH = 1200;
-const MARGIN = { left: 68, right: 32, top: 12, bottom: 26 };
+const MARGIN = { left: 56, right: 24, top: 12, bottom: 26 };
+const MIN_TIME_LABEL_PIXELS = 70;
 const TIME_STEPS_SECONDS = [1, 5, 15, 30, 60, 120, 300, 600, 1800, 3600, 10800, 21600];
 const DAY_SECONDS = 86400;
 
@@ -15,10 +15,27 @@ const DAY_SECONDS = 86400;
  */
 
 /**
- * Returns an SVG element with axes that cover the times [start, end], `values` and 0, and its two scales.
- * @param {number} height @param {number} start @param {number} end @param {number[]} values @param {(value: number) => string} formatValue
+ * Returns a chart whose units are pixels, so its text has the same size on every screen. It fills the width of a card.
+ * @param {(width: number) => SVGElement} draw
  */
-function createAxes(height, start, end, values, formatValue) {
+function createResponsiveChart(draw) {
+  const main = findElement("main", HTMLElement);
+  const style = getComputedStyle(main);
+  let width = main.clientWidth - 2 * (parseFloat(style.paddingLeft) + parseFloat(style.getPropertyValue("--card-padding")));
+  const container = createElement("div", {}, draw(width));
+  const observer = new ResizeObserver(() => {
+    if (!container.isConnected) observer.disconnect();
+    else if (Math.abs(container.clientWidth - width) > width / 10) requestAnimationFrame(() => container.replaceChildren(draw((width = container.clientWidth || width))));
+  });
+  observer.observe(container);
+  return container;
+}
+
+/**
+ * Returns an SVG element with axes that cover the times [start, end], `values` and 0, and its two scales.
+ * @param {number} width @param {number} height @param {number} start @param {number} end @param {number[]} values @param {(value: number) => string} formatValue
+ */
+function createAxes(width, height, start, end, values, formatValue) {
   const minimum = values.reduce((left, right) => Math.min(left, right), 0);
   const maximum = values.reduce((left, right) => Math.max(left, right), 0);
   const minimumStep = Math.max(maximum / 5 - minimum / 5 || 1, 1e-300);
@@ -27,11 +44,11 @@ function createAxes(height, start, end, values, formatValue) {
   const firstTick = Math.floor(minimum / step);
   const lastTick = Math.max(Math.ceil(maximum / step), firstTick + 1);
   /** @param {number} time */
-  const scaleTime = (time) => MARGIN.left + ((time - start) / (end - start)) * (WIDTH - MARGIN.left - MARGIN.right);
+  const scaleTime = (time) => MARGIN.left + ((time - start) / (end - start)) * (width - MARGIN.left - MARGIN.right);
   /** @param {number} value */
   const scaleValue = (value) => MARGIN.top + ((lastTick - value / step) / (lastTick - firstTick)) * (height - MARGIN.top - MARGIN.bottom);
 
-  const svg = createSVGElement("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${height}` });
+  const svg = createSVGElement("svg", { class: "chart", viewBox: `0 0 ${width} ${height}` });
   for (let tick = firstTick; tick <= lastTick; tick++) {
     const y = scaleValue(tick * step);
     svg.append(
@@ -39,7 +56,7 @@ function createAxes(height, start, end, values, formatValue) {
       createSVGElement("text", { x: MARGIN.left - 8, y: y + 4, "text-anchor": "end" }, tick === 0 ? "0" : formatValue(tick * step)),
     );
   }
-  const minimumTimeStep = (end - start) / 10;
+  const minimumTimeStep = (end - start) / Math.min((width - MARGIN.left - MARGIN.right) / MIN_TIME_LABEL_PIXELS, 10);
   const timeStep = TIME_STEPS_SECONDS.find((seconds) => seconds >= minimumTimeStep) ?? Math.ceil(minimumTimeStep / DAY_SECONDS) * DAY_SECONDS;
   for (let time = Math.ceil(start / timeStep) * timeStep; time <= end; time += timeStep) {
     const label = timeStep >= DAY_SECONDS ? formatDateTime(time).slice(0, 10) : formatTime(time).slice(0, timeStep < 60 ? 8 : 5);
@@ -53,13 +70,20 @@ function createAxes(height, start, end, values, formatValue) {
  * @param {Line[]} lines At least one has a point. @param {number} intervalSeconds @param {(value: number) => string} formatValue
  * @param {{start: number, end: number}} range The time axis covers it and all points.
  */
-export function drawLineChart(lines, intervalSeconds, formatValue, range) {
-  const height = 320;
+export const drawLineChart = (lines, intervalSeconds, formatValue, range) =>
+  createResponsiveChart((width) => drawLines(width, lines, intervalSeconds, formatValue, range));
+
+/**
+ * @param {number} width @param {Line[]} lines @param {number} intervalSeconds @param {(value: number) => string} formatValue
+ * @param {{start: number, end: number}} range
+ */
+function drawLines(width, lines, intervalSeconds, formatValue, range) {
+  const height = width < 600 ? 240 : 320;
   const allPoints = lines.flatMap((line) => line.points).sort((left, right) => left.time - right.time);
   const start = Math.min(range.start, allPoints[0].time - intervalSeconds / 2);
   const end = Math.max(range.end, allPoints[allPoints.length - 1].time + intervalSeconds / 2);
-  const { svg, scaleTime, scaleValue } = createAxes(height, start, end, allPoints.map((point) => point.value), formatValue);
-  const radius = Math.max(1.5, Math.min(4, (scaleTime(intervalSeconds) - scaleTime(0)) / 3));
+  const { svg, scaleTime, scaleValue } = createAxes(width, height, start, end, allPoints.map((point) => point.value), formatValue);
+  const radius = Math.max(2, Math.min(4, (scaleTime(intervalSeconds) - scaleTime(0)) / 3));
 
   const firstUnsealed = allPoints.at(allPoints.findLastIndex((point) => !point.isPartial) + 1);
   if (firstUnsealed) {
@@ -84,9 +108,12 @@ export function drawLineChart(lines, intervalSeconds, formatValue, range) {
 }
 
 /** @param {Bar[]} bars In time order, and at least one. @param {number} intervalSeconds */
-export function drawStackedBars(bars, intervalSeconds) {
+export const drawStackedBars = (bars, intervalSeconds) => createResponsiveChart((width) => drawBars(width, bars, intervalSeconds));
+
+/** @param {number} chartWidth @param {Bar[]} bars @param {number} intervalSeconds */
+function drawBars(chartWidth, bars, intervalSeconds) {
   const totals = bars.map((bar) => bar.segments.reduce((total, segment) => total + segment.value, 0));
-  const { svg, scaleTime, scaleValue } = createAxes(220, bars[0].time, bars[bars.length - 1].time + intervalSeconds, totals, formatRounded);
+  const { svg, scaleTime, scaleValue } = createAxes(chartWidth, 220, bars[0].time, bars[bars.length - 1].time + intervalSeconds, totals, formatRounded);
   const width = (scaleTime(intervalSeconds) - scaleTime(0)) * 0.88;
   for (const bar of bars) {
     let total = 0;

@@ -43,6 +43,12 @@ export function formatRoute(view, parameters) {
   return `#${view}?${new URLSearchParams(parameters)}`;
 }
 
+/** Also loads the current route again. @param {string} route */
+export function openRoute(route) {
+  if (route === location.hash) dispatchEvent(new Event("hashchange"));
+  else location.hash = route;
+}
+
 /** @param {string} id */
 export function createTraceLink(id) {
   return createElement("a", { href: formatRoute("trace", { id }), class: "code" }, id);
@@ -82,6 +88,6 @@ export function createLegendEntry(colorClass, label) {
 export function createParameterLinks(view, parameters, name, selectedValue, options) {
   return createElement("span", { class: "segmented" }, options.map(([value, label]) => {
     const href = formatRoute(view, { ...Object.fromEntries(parameters), [name]: value });
-    return createElement("a", { href, "aria-current": String(value === selectedValue) }, label);
+    return createElement("a", { href, "data-key": `${name}=${value}`, "aria-current": String(value === selectedValue) }, label);
   }));
 }

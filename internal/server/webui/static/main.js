@@ -1,11 +1,15 @@
 // Routing and refresh. A route is #VIEW?PARAMETERS, so every view has a URL that can be shared.
-import { findElement, formatRoute } from "./dom.js";
+import { findElement, formatRoute, openRoute } from "./dom.js";
 import { formatDateTime } from "./format.js";
 import { createOverviewView } from "./overview_view.js";
+import { createPipelineView } from "./pipeline_view.js";
 import { createRolloutView } from "./rollout_view.js";
 import { createRuleView } from "./rule_view.js";
 import { createRulesView } from "./rules_view.js";
+import { createSearchView } from "./search_view.js";
 import { createTraceView } from "./trace_view.js";
+import { parseTraceparent } from "./traceql.js";
+import { loadViewState, preserveFocus } from "./view_state.js";
 import { createWindowsView } from "./windows_view.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 10_000;
@@ -13,9 +17,11 @@ const REFRESH_INTERVAL_MILLISECONDS = 10_000;
 const REFRESH_BACKOFF_FACTOR = 10;
 const MAX_REFRESH_DELAY_MILLISECONDS = 30_000;
 
-/** @type {Map<string, (parameters: URLSearchParams) => View>} */
+/** @type {Map<string, (parameters: URLSearchParams, signal: AbortSignal) => View>} */
 const VIEW_FACTORIES = new Map(Object.entries({
   overview: createOverviewView,
+  search: createSearchView,
+  pipeline: createPipelineView,
   windows: createWindowsView,
   rules: createRulesView,
   rule: createRuleView,
@@ -26,13 +32,14 @@ const VIEW_FACTORIES = new Map(Object.entries({
 const main = findElement("main", HTMLElement);
 const errorNotice = findElement("#error", HTMLElement);
 let routeController = new AbortController();
+let shownViewName = "";
 
 /**
  * Calls load until its data is final or `signal` aborts, and passes the error text of each call, or "", to showError.
  * @param {View["loadData"]} load @param {AbortSignal} signal @param {number} maxDelayMilliseconds
  * @param {(text: string) => void} showError
  */
-async function repeatLoad(load, signal, maxDelayMilliseconds, showError) {
+async function repeatLoad(load, signal, maxDelayMilliseconds, showError, retriesFailedLoad = true) {
   let staleNotice = "";
   for (let needsRefresh = true; needsRefresh && !signal.aborted; ) {
     const startTime = performance.now();
@@ -42,6 +49,7 @@ async function repeatLoad(load, signal, maxDelayMilliseconds, showError) {
       staleNotice = `The data below is out of date. It was received at ${formatDateTime(Date.now() / 1000)} UTC. `;
     } catch (error) {
       errorText = staleNotice + (error instanceof Error ? error.message : error);
+      needsRefresh = retriesFailedLoad;
     }
     if (signal.aborted) return;
     showError(errorText);
@@ -65,7 +73,7 @@ function refreshView(view, signal) {
     dataError = text;
     errorNotice.textContent = healthError || dataError;
     main.ariaBusy = "false";
-  });
+  }, view.retriesFailedLoad);
 }
 
 function showRoute() {
@@ -73,7 +81,9 @@ function showRoute() {
   routeController = new AbortController();
   const [name, ...query] = (location.hash.slice(1) || "overview").split("?");
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = String(link.getAttribute("href")?.startsWith(`#${name}`));
-  const view = VIEW_FACTORIES.get(name)?.(new URLSearchParams(query.join("?")));
+  loadViewState(name === shownViewName);
+  shownViewName = name;
+  const view = VIEW_FACTORIES.get(name)?.(new URLSearchParams(query.join("?")), routeController.signal);
   errorNotice.textContent = view ? "" : `The view "${name}" does not exist.`;
   main.replaceChildren(view?.element ?? "");
   main.ariaBusy = String(Boolean(view));
@@ -83,9 +93,9 @@ function showRoute() {
 
 findElement("#trace-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
-  const route = formatRoute("trace", { id: findElement("#trace-form input", HTMLInputElement).value.trim() });
-  if (route === location.hash) showRoute(); // Assigning the same hash causes no hashchange event.
-  else location.hash = route;
+  const text = findElement("#trace-form input", HTMLInputElement).value.trim();
+  openRoute(formatRoute("trace", { id: parseTraceparent(text) ?? text }));
 };
+preserveFocus(main);
 addEventListener("hashchange", showRoute);
 showRoute();

@@ -1,8 +1,11 @@
-// Cluster health, throughput and the share of spans that is stored raw.
+// Cluster health, the services with errors, throughput and the share of spans that is stored raw.
 import { fetchStatus, fetchWindows } from "./api.js";
 import { drawStackedBars } from "./chart.js";
 import { createBadge, createCard, createElement, createLegendEntry, createStatistic } from "./dom.js";
+import { createErrorServices } from "./error_services.js";
 import { formatBytes, formatCount, formatDateTime, formatRounded, formatSeconds, formatShare, formatTime, formatWindowState } from "./format.js";
+import { renderProblems, updateList } from "./problems.js";
+import { createServiceGraph } from "./service_graph.js";
 import { Table } from "./table.js";
 
 const WINDOW_COUNT = 60;
@@ -12,7 +15,7 @@ const MINIMUM_RANGE_SECONDS = 300;
 const MAX_STATUS_AGE_MILLISECONDS = 25_000;
 
 /** @param {ClusterNode} node */
-function getNodeState(node) {
+export function getNodeState(node) {
   if (!node.live) return "down";
   if (node.draining) return "draining";
   if (!node.roles.includes("collector")) return "live";
@@ -90,6 +93,8 @@ function createThroughputChart(windows, settledWindows, windowSeconds) {
 /** @returns {View} */
 export function createOverviewView() {
   const problems = createElement("ul", { class: "notice bad" });
+  const warnings = createElement("ul", { class: "notice" });
+  const serviceCards = [createErrorServices(), createServiceGraph()];
   const health = createElement("div");
   const statistics = createElement("div");
   /** @type {ClusterNode[]} */
@@ -123,8 +128,10 @@ export function createOverviewView() {
     const note = "no current status from the server, which may be down or lack a majority of the meta nodes";
     health.replaceChildren(createStatistic("Cluster", createBadge("unknown"), note));
     nodes.setRows(nodeRows);
-    // Both make statements about the present.
+    // These make statements about the present.
+    for (const card of serviceCards) card.showUnknown("");
     problems.replaceChildren();
+    warnings.replaceChildren();
     statistics.replaceChildren();
   };
   // It polls the wall clock, because a timer does not count the time for which the computer is suspended.
@@ -133,9 +140,17 @@ export function createOverviewView() {
     if (Date.now() - statusTime > MAX_STATUS_AGE_MILLISECONDS) showUnknownHealth();
     else expiryTimer = setTimeout(expireStatus, 250);
   };
+  let isLoadingCards = false;
+  /** The cards show their own errors, and a slow one delays neither the health nor the chart. @param {AbortSignal} signal @param {ClusterStatus} status */
+  const loadServiceCards = async (signal, status) => {
+    if (isLoadingCards) return;
+    isLoadingCards = true;
+    await Promise.all(serviceCards.map((card) => card.loadData(signal, status))).finally(() => (isLoadingCards = false));
+  };
   return {
-    element: createElement("div", {}, createElement("h1", {}, "Overview"), problems,
+    element: createElement("div", {}, createElement("h1", {}, "Overview"), problems, warnings,
       createElement("div", { class: "statistics" }, health, statistics),
+      createElement("div", { class: "service-cards" }, serviceCards.map((card) => card.element)),
       createCard("Spans per second", chart), createCard("Nodes", nodes.element), rejectionCard),
     async loadHealth(signal) {
       const status = await fetchStatus(signal).catch((error) => {
@@ -145,12 +160,14 @@ export function createOverviewView() {
       statusTime = Date.now();
       coordinator = status.coordinator;
       health.replaceChildren(...createHealthStatistics(status));
-      problems.replaceChildren(...status.problems.map((problem) => createElement("li", {}, problem)));
+      updateList(problems, renderProblems(status.problems, status.consequences));
+      updateList(warnings, renderProblems(status.warnings ?? []));
       nodeRows = status.nodes.toSorted((left, right) => Number(isHealthy(left)) - Number(isHealthy(right)));
       nodes.setRows(nodeRows);
       rejections.setRows(Object.entries(status.rejected_spans_by_service ?? {}).sort((left, right) => right[1] - left[1]));
       rejectionCard.hidden = !status.rejected_spans_by_service;
       expireStatus();
+      void loadServiceCards(signal, status);
       return true;
     },
     async loadData(signal) {

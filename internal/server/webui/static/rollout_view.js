@@ -1,11 +1,13 @@
 // The rule sets, and the progress of the newest one by collector.
 import { fetchRuleSets, fetchStatus } from "./api.js";
-import { createBadge, createCard, createElement } from "./dom.js";
+import { createBadge, createCard, createElement, formatRoute } from "./dom.js";
 import { formatCount, formatDateTime, formatSeconds } from "./format.js";
+import { createRuleChanges } from "./rule_changes.js";
 import { Table } from "./table.js";
 
-/** @returns {View} */
-export function createRolloutView() {
+/** @param {URLSearchParams} parameters @returns {View} */
+export function createRolloutView(parameters) {
+  const changes = createRuleChanges();
   const summary = createElement("div", { class: "statistic" });
   const grid = createElement("div", { class: "collector-grid" });
   /** @type {Table<ClusterNode & {state: string}>} */
@@ -17,7 +19,7 @@ export function createRolloutView() {
   ], 10);
   /** @type {Table<RuleSet>} */
   const setTable = new Table([
-    { title: "Rule set", getValue: (set) => set.number },
+    { title: "Rule set", getValue: (set) => set.number, renderCell: ({ number }) => createElement("a", { href: formatRoute("rollout", { set: String(number) }) }, String(number)) },
     { title: "Applied (UTC)", getValue: (set) => formatDateTime(set.applied_at) },
     { title: "Active from", getValue: (set) => formatDateTime(set.active_from) },
     { title: "Active until", getValue: (set) => formatDateTime(set.active_until ?? 0) },
@@ -27,7 +29,7 @@ export function createRolloutView() {
   const note = createElement("p", { class: "muted" }, "A collector that lacks an active rule set stores its spans raw, so results stay exact.");
   return {
     element: createElement("div", {}, createElement("h1", {}, "Rollout"),
-      createCard("Progress", summary, grid, note), createCard("Collectors", collectorTable.element), createCard("Rule sets", setTable.element)),
+      createCard("Progress", summary, grid, note), changes.element, createCard("Collectors", collectorTable.element), createCard("Rule sets", setTable.element)),
     async loadData(signal) {
       const [status, ruleSets] = await Promise.all([fetchStatus(signal), fetchRuleSets(signal)]);
       const newestNumber = ruleSets.at(-1)?.number ?? 0;
@@ -40,6 +42,7 @@ export function createRolloutView() {
       grid.replaceChildren(...collectors.map((node) => createElement("span", { "data-state": node.state, title: `${node.id}: ${node.state}` })));
       collectorTable.setRows(collectors.sort((left, right) => left.rule_set - right.rule_set));
       setTable.setRows(ruleSets.reverse());
+      await changes.loadData(signal, Number(parameters.get("set")) || newestNumber, newestNumber);
       return true;
     },
   };

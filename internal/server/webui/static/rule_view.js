@@ -3,6 +3,7 @@ import { fetchRuleState, fetchRuleVersions, fetchStatus } from "./api.js";
 import { drawLineChart } from "./chart.js";
 import { COLOR_COUNT, createBadge, createCard, createElement, createLegendEntry, createParameterLinks, createSuspensionLabel, createTraceLink, formatRoute } from "./dom.js";
 import { formatCount, formatDateTime, formatDuration, formatRounded, formatSeconds, formatTime, formatWindowState } from "./format.js";
+import { renderProblems, updateList } from "./problems.js";
 import { formatGroupKey, MAX_GROUP_COUNT, ResultCache } from "./result_cache.js";
 import { Table } from "./table.js";
 
@@ -67,11 +68,9 @@ function renderWarnings([latest, ...earlier]) {
 }
 
 /** @param {ClusterStatus} status */
-function renderStallCauses({ problems, waiting_for }) {
-  const texts = problems.length > 0
-    ? problems.map((text) => `Cluster problem: ${text}`)
-    : (waiting_for ?? []).map((text) => `The oldest open window waits for ${text}`);
-  return texts.map((text) => createElement("li", {}, text));
+function renderStallCauses({ problems, consequences, waiting_for }) {
+  if (problems.length > 0) return renderProblems(problems, consequences, "Cluster problem: ");
+  return (waiting_for ?? []).map((text) => createElement("li", {}, `The oldest open window waits for ${text}`));
 }
 
 /**
@@ -238,12 +237,12 @@ export function createRuleView(parameters) {
       });
       const settledStart = status.settled_before - (status.settled_before % intervalSeconds) - intervalSeconds;
       const currentRows = await cache.fetchCurrentRows(signal, settledStart);
-      stallCauses.replaceChildren(...(cache.isStalled ? renderStallCauses(status) : []));
+      updateList(stallCauses, cache.isStalled ? renderStallCauses(status) : []);
       const results = cache.topRows;
       if (results.some((result) => !rulesByVersion.has(result.rule_version))) {
         for (const earlier of await fetchRuleVersions(signal, name)) rulesByVersion.set(earlier.version, earlier);
       }
-      warnings.replaceChildren(...cache.groupWarnings().map(renderWarnings));
+      updateList(warnings, cache.groupWarnings().map(renderWarnings));
       truncationNote.hidden = !cache.isTruncated;
 
       const quantiles = [...new Set(results.flatMap(listQuantiles))].sort((left, right) => Number(left) - Number(right));

@@ -1,6 +1,7 @@
 // A table with a text filter, sorting and pagination. Only one page of rows is in the DOM.
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
+import { getViewState, setViewState } from "./view_state.js";
 
 /**
  * @template Row
@@ -31,6 +32,7 @@ export class Table {
   #rows = [];
   #columns;
   #pageSize;
+  #stateName;
   #pageIndex = 0;
   /** @type {Column<Row> | undefined} Until it is set, the rows keep the order of setRows. */
   #sortColumn;
@@ -46,9 +48,12 @@ export class Table {
   constructor(columns, pageSize = 25) {
     this.#columns = columns;
     this.#pageSize = pageSize;
-    this.#filter.oninput = () => this.#showPage(0);
-    this.#previous.onclick = () => this.#showPage(this.#pageIndex - 1);
-    this.#next.onclick = () => this.#showPage(this.#pageIndex + 1);
+    this.#stateName = columns.map((column) => column.title).join();
+    const { filter = "", pageIndex = 0, sortIndex = -1, isDescending = false } = getViewState(this.#stateName) ?? {};
+    [this.#filter.value, this.#pageIndex, this.#sortColumn, this.#isDescending] = [filter, pageIndex, columns[sortIndex], isDescending];
+    this.#filter.oninput = () => this.#selectPage(0);
+    this.#previous.onclick = () => this.#selectPage(this.#pageIndex - 1);
+    this.#next.onclick = () => this.#selectPage(this.#pageIndex + 1);
     const head = createElement("thead", {}, createElement("tr", {}, columns.map((column) => this.#createHeader(column))));
     this.element = createElement("div", { class: "table" }, this.#toolbar, createElement("table", {}, head, this.#body));
   }
@@ -56,19 +61,20 @@ export class Table {
   /** Replaces the rows, and keeps the filter, the order and the page. @param {Row[]} rows */
   setRows(rows) {
     this.#rows = rows;
-    this.#toolbar.hidden = rows.length <= 10 && !this.#filter.value;
+    this.#toolbar.hidden = rows.length <= Math.min(this.#pageSize, 10) && !this.#filter.value;
     this.#showPage(this.#pageIndex);
   }
 
   /** @param {Column<Row>} column @returns {HTMLElement} */
   #createHeader(column) {
     const header = createElement("th", { class: column.formatNumber ? "number" : "" }, createElement("button", {}, column.title));
+    if (column === this.#sortColumn) header.ariaSort = this.#isDescending ? "descending" : "ascending";
     header.onclick = () => {
       this.#isDescending = this.#sortColumn === column ? !this.#isDescending : Boolean(column.formatNumber);
       this.#sortColumn = column;
       this.element.querySelector("[aria-sort]")?.removeAttribute("aria-sort");
       header.ariaSort = this.#isDescending ? "descending" : "ascending";
-      this.#showPage(0);
+      this.#selectPage(0);
     };
     return header;
   }
@@ -84,6 +90,13 @@ export class Table {
       const order = column.formatNumber ? compareNumbers(left, right) : collator.compare(String(left), String(right));
       return this.#isDescending ? -order : order;
     });
+  }
+
+  /** Shows a page after a user's input, and saves the selection. @param {number} pageIndex */
+  #selectPage(pageIndex) {
+    this.#showPage(pageIndex);
+    const sortIndex = this.#columns.findIndex((column) => column === this.#sortColumn);
+    setViewState(this.#stateName, { filter: this.#filter.value, pageIndex: this.#pageIndex, sortIndex, isDescending: this.#isDescending });
   }
 
   /** @param {number} pageIndex */

@@ -3,6 +3,8 @@ import { fetchTrace } from "./api.js";
 import { createBadge, createElement } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
 import { buildSpanRows } from "./span_tree.js";
+import { parseTraceparent } from "./traceql.js";
+import { getViewState } from "./view_state.js";
 import { Waterfall } from "./waterfall.js";
 
 /** @type {Record<string, string>} */
@@ -20,9 +22,13 @@ const EXPLANATIONS = {
   backup_gap: "Spans may have been acknowledged too late for a restored backup.",
 };
 
+const NOT_STORED_NOTE = "This is normal for a healthy trace. Spanfold stores every trace with an error, and a sample of the others. "
+  + "The spans of the rest are folded: they count in every rule, but cannot be opened.";
+
 /** @param {URLSearchParams} parameters @returns {View} */
 export function createTraceView(parameters) {
-  const id = parameters.get("id") ?? "";
+  const idText = parameters.get("id") ?? "";
+  const id = parseTraceparent(idText) ?? idText;
   const summary = createElement("p", { class: "trace-summary" });
   const reasons = createElement("ul", { class: "notice" });
   const container = createElement("div", { class: "columns" });
@@ -31,11 +37,10 @@ export function createTraceView(parameters) {
     element: createElement("div", {}, createElement("h1", {}, `Trace ${id}`), summary, reasons, container),
     async loadData(signal) {
       const trace = await fetchTrace(signal, id).catch((error) => {
-        if (error.cause !== 404 || !summary.hasChildNodes()) throw error;
-        // The hold of the displayed trace has ended, and the message says why it was not stored.
-        summary.replaceChildren(createBadge("not stored"), " ", error.message);
+        if (error.cause !== 404) throw error;
+        summary.replaceChildren(createBadge("not stored"), " ", error.serverMessage.replace(/^trace \w+ is not stored: /, ""));
         reasons.replaceChildren();
-        container.replaceChildren();
+        container.replaceChildren(createElement("p", { class: "card" }, NOT_STORED_NOTE));
         shownSpanCount = 0;
       });
       if (!trace) return true; // A span that keeps the trace may still arrive.
@@ -49,7 +54,7 @@ export function createTraceView(parameters) {
         ` as of ${formatDateTime(trace.as_of)} UTC · keep reason: ${trace.keep_reason || "none"} · spans: ${pendingText}${formatCount(rows.length - pendingCount)} stored, ${foldedCount} folded${verifiedSince}`);
       reasons.replaceChildren(...(isPending ? ["pending"] : trace.reasons).map((reason) => createElement("li", {}, `${reason}: ${EXPLANATIONS[reason] ?? ""}`)));
       if (rows.length === 0) container.replaceChildren();
-      else if (rows.length !== shownSpanCount) new Waterfall(container, rows);
+      else if (rows.length !== shownSpanCount) new Waterfall(container, rows, getViewState("span") ?? { id: parameters.get("span") });
       shownSpanCount = rows.length;
       return isPending;
     },

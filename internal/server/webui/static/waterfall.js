@@ -2,11 +2,16 @@
 import { COLOR_COUNT, createElement, createLegendEntry } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { createSpanDetails } from "./span_details.js";
+import { setViewState } from "./view_state.js";
 
 /** @typedef {import("./span_tree.js").SpanRow} SpanRow */
 
 const ROW_HEIGHT_PIXELS = 26;
 const MAX_INDENTED_DEPTH = 12;
+
+/** Returns the index of the first of the deepest errors, or else 0. @param {SpanRow[]} rows */
+const findDeepestError = (rows) =>
+  rows.reduce((best, row, index) => (row.isError && (!rows[best].isError || row.depth > rows[best].depth) ? index : best), 0);
 
 export class Waterfall {
   #rows;
@@ -18,8 +23,11 @@ export class Waterfall {
   #details = createElement("section", { class: "card details" });
   #position = createElement("span", { class: "muted", role: "status" });
 
-  /** Shows `rows`, which is not empty, in `container`, and selects the first error. @param {HTMLElement} container @param {SpanRow[]} rows */
-  constructor(container, rows) {
+  /**
+   * Shows `rows`, which is not empty, in `container`. It selects the span `selection`, or else the deepest error.
+   * @param {HTMLElement} container @param {SpanRow[]} rows @param {{id: string | null, kind?: number}} selection
+   */
+  constructor(container, rows, selection) {
     this.#rows = rows;
     this.#totalDuration = rows.reduce((end, row) => Math.max(end, row.offset + row.duration), 1);
     this.#colorIndexes = new Map([...new Set(rows.map((row) => row.service))].map((service, index) => [service, index % COLOR_COUNT]));
@@ -35,7 +43,8 @@ export class Waterfall {
     const ticks = [0, 0.25, 0.5, 0.75, 1].map((share) => createElement("span", {}, share ? formatDuration(share * this.#totalDuration) : "0"));
     const axis = createElement("div", { class: "time-axis muted" }, "Service and span", createElement("div", {}, ticks));
     container.replaceChildren(createElement("section", { class: "card" }, this.#createToolbar(), axis, this.#viewport), this.#details);
-    this.#selectRow(Math.max(rows.findIndex((row) => row.isError), 0));
+    const index = rows.findIndex(({ span }) => span.spanId === selection.id && (selection.kind ?? span.kind) === span.kind);
+    this.#showRow(index >= 0 ? index : findDeepestError(rows));
   }
 
   #createToolbar() {
@@ -60,8 +69,15 @@ export class Waterfall {
     this.#position.textContent = "No span matches";
   }
 
-  /** @param {number} index */
+  /** Shows the row that the user has selected, and saves that. @param {number} index */
   #selectRow(index) {
+    const { spanId, kind } = this.#rows[index].span;
+    setViewState("span", { id: spanId, kind });
+    this.#showRow(index);
+  }
+
+  /** @param {number} index */
+  #showRow(index) {
     this.#selectedIndex = index;
     this.#position.textContent = `Span ${formatCount(index + 1)} of ${formatCount(this.#rows.length)}`;
     this.#details.replaceChildren(createSpanDetails(this.#rows[index]));
