@@ -57,4 +57,6 @@ A paused worker sees a cut late, and so understates its own delays; it is listed
 It does not use the query's duration, which more workers shorten without lowering the cost. Tabs do not share the result; a cache on the query node is the next step if many stay open.
 
 **What the screenshots showed, and no assertion did.** The graph centered its columns, so a phone showed an empty corner, and an edge that skipped a column passed behind a service, and looked like two calls.
-Columns now start at the top, and such edges run between the rows. The first grouping of problems collapsed all with one remedy, which would have hidden a second paused worker.
+Columns now start at the top, and such edges run between the rows.
+
+**Problems.** The first grouping of problems collapsed all with one remedy, which would have hidden a second paused worker. Only those whose remedy names their node are collapsed now.

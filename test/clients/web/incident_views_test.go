@@ -124,10 +124,12 @@ func checkRepeatedProblems(mock *programmableAPI, page *browser) {
 	}
 	status.Problems = append(status.Problems, "an export is delayed. "+status.Consequences,
 		api.AddRemedy("b: is paused", "replace it"), api.AddRemedy("c: is paused", "replace it"))
+	status.Storage = &api.Storage{StoredBytes: 1, CapacityBytes: 2, RequiredBytes: 3}
 	mock.setResponse("/status", status)
 	mock.setResponse("/windows")
 	mock.openView(page, "overview")
 	page.waitForText("main .notice", "worker-2 is slow")
+	page.checkContainsText("[aria-label=Storage]", "1 B too small")
 	page.checkTexts(".notice.bad li", "a: does not answer. To resolve: start a 2 more with this remedy", "an export is delayed",
 		"b: is paused; c: is paused. To resolve: replace it", status.Consequences)
 }

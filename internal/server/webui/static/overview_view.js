@@ -45,7 +45,8 @@ function createHealthStatistics({ nodes, problems, redundant, storage, cluster_t
   if (!storage) return [cluster, createStatistic("Storage", "–", "a worker has not reported its disk")];
   const forecast = `the retention needs ${formatBytes(storage.required_bytes)}`;
   const note = `of ${formatBytes(storage.capacity_bytes)}; ${forecast}`;
-  return [cluster, createStatistic("Storage", formatBytes(storage.stored_bytes), note)];
+  const badge = storage.required_bytes > storage.capacity_bytes ? [" ", createBadge("too small")] : [];
+  return [cluster, createStatistic("Storage", createElement("span", {}, formatBytes(storage.stored_bytes), badge), note)];
 }
 
 /** @param {ClusterStatus} status @param {ClusterWindow[]} settledWindows */
