@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | A structural search takes at most twice as long as its filters alone | **Met** against the sum of the filters' requests: 0.8 to 1.8 times. Against the slower filter alone it is up to 3.2. **Missed** if frequent filters have almost no related spans: the filters stop at their limit, and the search reads everything |
-| Bounded memory for a trace of 100,000 spans | **Met**: about 100 bytes per span, and two such traces at a time on a query node |
+| Bounded memory for a trace of 100,000 spans | **Met**: three searches of one raised the highest peak of a node by 58 MB. A query node evaluates two such traces at a time. A structural search of it took 0.69 s, and a plain one 0.29 |
 | Random queries equal a naive evaluator | **Met**: 300 over three blocks, and 60 on a running cluster |
 
 Not measured: 24 workers, object storage with a real latency, and fully merged blocks. Tempo's meaning was taken from its documentation and from what Grafana sends; no query was compared with a running Tempo.
