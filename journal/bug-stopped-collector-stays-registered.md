@@ -12,6 +12,6 @@ their closed streams with the same peer within a second, so it closes those too,
 **Failed attempt.** At first every collector deregistered. With none left, the coordinator records no outage, and the floor passes
 the spans that clients are retrying. The deletion now compares another running collector's record, so the last one stays.
 
-**Cost.** `node remove` of such a collector now fails with "not in the cluster", unless it was drained first.
+**Cost.** No record tells such a collector from a mistyped ID, because those would accumulate in an autoscaled group. So `node remove` succeeds for both, and says that it removed nothing. The API answers 404.
 
 **Tests.** `TestClusterIsRedundantWithoutCleanlyStoppedCollector`, `TestCleanStopOfAllCollectorsIsAnOutage`.

@@ -26,11 +26,12 @@ func runAPICommand(t *testing.T, handler http.HandlerFunc, arguments ...string) 
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	var commands struct {
-		Query  QueryCommand  `cmd:""`
-		Search SearchCommand `cmd:""`
-		Trace  TraceCommand  `cmd:""`
-		Status StatusCommand `cmd:""`
-		Rules  RulesCommand  `cmd:""`
+		Query  QueryCommand      `cmd:""`
+		Search SearchCommand     `cmd:""`
+		Trace  TraceCommand      `cmd:""`
+		Status StatusCommand     `cmd:""`
+		Rules  RulesCommand      `cmd:""`
+		Remove NodeRemoveCommand `cmd:""`
 	}
 	parsed, err := kong.Must(&commands, kong.BindFor[context.Context](t.Context())).Parse(append(arguments, "--api", server.URL))
 	if err != nil {
@@ -158,6 +159,20 @@ func TestEscapeText(t *testing.T) {
 	} {
 		if actual := escapeText(text); actual != expected {
 			t.Errorf("escapeText(%q) is %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestRemovalOfAbsentNodeSucceeds(t *testing.T) {
+	for statusCode, expectsError := range map[int]bool{http.StatusNotFound: false, http.StatusBadRequest: true} {
+		_, err := runAPICommand(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				writer.WriteHeader(statusCode)
+			}
+			_, _ = writer.Write([]byte("{}"))
+		}, "remove", "collector-0")
+		if (err != nil) != expectsError {
+			t.Errorf("status=%d: the error is %v, expected has_error=%t", statusCode, err, expectsError)
 		}
 	}
 }

@@ -131,7 +131,13 @@ func (command *NodeRemoveCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return client.RemoveNode(ctx, command.ID, api.RemoveRequest{
+	err = client.RemoveNode(ctx, command.ID, api.RemoveRequest{
 		DiskLost: command.DiskLost, AcceptDataLoss: command.AcceptDataLoss, ReplicasIntact: command.ReplicasIntact,
 	})
+	// A collector that has removed itself leaves no record, so it equals an ID that never existed.
+	if rejection, isAPIError := errors.AsType[*api.Error](err); isAPIError && rejection.StatusCode == http.StatusNotFound {
+		fmt.Fprintf(os.Stderr, "Nothing was removed: node %q is not in the cluster.\n", command.ID)
+		return nil
+	}
+	return err
 }
