@@ -150,7 +150,7 @@ dist:
 	scripts/dist.sh $(PLATFORMS)
 
 test-dist: PLATFORMS := linux/$$(go env GOARCH)
-test-dist: dist
+test-dist: dist test-tools
 	helm lint --strict deploy/helm --set image=spanfold
 	npx --yes dockerfile-utils@0.16.3 lint Dockerfile
 	go test -tags longtests -count 1 ./test/dist

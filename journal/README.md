@@ -112,6 +112,8 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The web page and the usage endpoint](web-page.md)
 - [Monitoring, raw budgets and suspension](monitoring.md)
 - [TLS and tokens](security.md)
+- [Rolling restarts, and the Helm chart](rolling-restarts.md)
+- [Multipart uploads and role credentials](s3-uploads.md)
 - [Finalizing rows once, and caching them on query nodes](row-cache.md)
 - [Exact quantiles of very many values](large-quantiles.md)
 - [Keeping reads from delaying the pipeline](read-isolation.md)

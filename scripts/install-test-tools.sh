@@ -30,3 +30,9 @@ ensure_program install_package jq
 command -v weed >/dev/null ||
 	{ micromamba create --quiet --yes --prefix "$tools/seaweedfs" --channel conda-forge seaweedfs=4.18 && ln -sf "$tools/seaweedfs/bin/weed" bin/; } ||
 	echo "weed is not installed" >&2
+
+# Nor has it Helm or Kubernetes' API server.
+{ command -v helm && command -v kube-apiserver; } >/dev/null ||
+	{ micromamba create --quiet --yes --prefix "$tools/kubernetes" --channel conda-forge kubernetes-helm=4.2.0 kubernetes-server=1.34.3 &&
+		ln -sf "$tools"/kubernetes/bin/{helm,kube-apiserver} bin/; } ||
+	echo "helm and kube-apiserver are not installed" >&2

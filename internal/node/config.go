@@ -37,6 +37,10 @@ type Config struct {
 	OTLPHTTPListen string `default:"127.0.0.1:4318" help:"Address for OTLP over HTTP." name:"otlp-http-listen"`
 	MonitorListen  string `help:"Address of /metrics, /healthz, /readyz and /debug/pprof/, which are off by default."`
 
+	// RestartLockTimeout keeps queries working if a supervisor restarts several nodes at once. It is off by default, because
+	// a supervisor with a shorter timeout would kill the node before it has saved its streams. See journal/rolling-restarts.md.
+	RestartLockTimeout time.Duration `default:"0s" help:"After SIGTERM, the longest time for which a worker or meta node keeps running while another one is down or restarting. 0 stops it at once."`
+
 	CORSAllowedOrigins []string `help:"Origins whose pages may send OTLP over HTTP from a browser, such as https://app.example.com, https://*.example.com or *. None by default." name:"cors-allowed-origins"`
 
 	MaxInFlightBytes int64              `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
@@ -65,6 +69,9 @@ func (config *Config) Validate() error {
 	}
 	if config.MaxConnectionAge < 0 {
 		failures = append(failures, fmt.Errorf("--max-connection-age=%s: expected at least 0s", config.MaxConnectionAge))
+	}
+	if config.RestartLockTimeout < 0 {
+		failures = append(failures, fmt.Errorf("--restart-lock-timeout=%s: expected at least 0s", config.RestartLockTimeout))
 	}
 	if len(config.Join) == 0 {
 		failures = append(failures, errors.New("--join is empty, expected at least one address"))

@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ import (
 	"github.com/spanfold/spanfold/internal/node/batchpoll"
 	"github.com/spanfold/spanfold/internal/node/nodeid"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/httpapi"
@@ -63,6 +65,8 @@ type process struct {
 	tokens   *security.Tokens
 	monitor  *monitoring.Handler
 	cluster  *clusterid.Binding
+	// queries is nil until the node has joined the cluster.
+	queries atomic.Pointer[query.Service]
 	// fail stops the process with an error.
 	fail context.CancelCauseFunc
 	// cleanups run in reverse order when the process stops.
@@ -75,12 +79,15 @@ func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 	if failpoint.IsTestBuild || config.EnableFailpoints {
 		failpoint.Enable(config.DataDirectory)
 	}
-	runContext, fail := context.WithCancelCause(ctx)
+	running := &process{config: config, logger: logger}
+	stopContext, cancel := running.delayCancellation(ctx)
+	defer cancel()
+	runContext, fail := context.WithCancelCause(stopContext)
 	defer fail(nil)
-	running := &process{config: config, logger: logger, fail: fail}
+	running.fail = fail
 	err := running.start(runContext)
 	if err == nil {
-		if <-runContext.Done(); ctx.Err() == nil {
+		if <-runContext.Done(); stopContext.Err() == nil {
 			err = context.Cause(runContext)
 		}
 	}
@@ -200,6 +207,7 @@ func (process *process) start(ctx context.Context) error {
 			process.fail(err)
 			return
 		}
+		process.queries.Store(pipelineNode.Query())
 		process.logger.Info("joined the cluster", "id", options.ID, "roles", config.Roles)
 		if !config.hasRole(state.RoleMeta) {
 			process.removeFormerMember(ctx, store, options.ID)

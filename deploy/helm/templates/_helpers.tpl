@@ -7,3 +7,8 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- define "spanfold.domain" -}}
 {{ .Release.Name }}-nodes.{{ .Release.Namespace }}.svc
 {{- end }}
+
+{{- define "spanfold.serviceAccountName" -}}
+{{- $account := default dict .Values.serviceAccount -}}
+{{ $account.name | default (empty $account.create | not | ternary .Release.Name "default") }}
+{{- end }}

@@ -31,5 +31,11 @@ metadata:
 spec:
   selector: {{- include "spanfold.labels" . | nindent 4 }}
     spanfold-role-query: "true"
+    {{- if dig "query" "exclusive" false .Values.groups }}
+    {{- if not .Values.groups.query.replicas }}
+    {{- fail "groups.query.exclusive is true, but groups.query.replicas is 0" }}
+    {{- end }}
+    app.kubernetes.io/component: query
+    {{- end }}
   ports:
     - {name: api, port: 9480}

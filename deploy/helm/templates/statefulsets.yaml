@@ -4,11 +4,20 @@
 {{- range $index := until $coreCount }}
 {{- $metaAddresses = append $metaAddresses (printf "%s-core-%d.%s:9482" $.Release.Name $index $domain) }}
 {{- end }}
-{{- $rolesByGroup := dict "core" (list "collector" "worker" "query" "meta") "collector" (list "collector") "worker" (list "worker" "query") }}
+{{- $rolesByGroup := dict "core" (list "collector" "worker" "query" "meta") "collector" (list "collector") "worker" (list "worker" "query") "query" (list "query") }}
+{{- $lockSeconds := dig "restartLockTimeoutSeconds" 3600 .Values.AsMap | int }}
 {{- range $name, $group := .Values.groups }}
-{{- $roles := get $rolesByGroup $name | required (printf "groups.%s is unknown, expected core, collector or worker" $name) }}
-{{- if and (eq $name "core") (hasKey $group "replicas") }}
-{{- fail "groups.core.replicas cannot be set; add replicas to groups.collector or groups.worker" }}
+{{- $roles := get $rolesByGroup $name }}
+{{- $isWorker := has "worker" $roles }}
+{{- $isAutoscaled := dig "autoscaling" "enabled" false $group }}
+{{- $configuredCount := eq $name "core" | ternary $coreCount $group.replicas | int }}
+{{- /* A count from kubectl scale or the autoscaler stays until the values change. Applying it again is no conflict. */}}
+{{- $live := lookup "apps/v1" "StatefulSet" $.Release.Namespace (printf "%s-%s" $.Release.Name $name) }}
+{{- $isUnchanged := eq (dig "metadata" "annotations" "spanfold/configured-replicas" "" $live) (toString $configuredCount) }}
+{{- $liveCount := dig "spec" "replicas" 0 $live | int }}
+{{- $resources := deepCopy (default dict $group.resources) }}
+{{- with dig "requests" "memory" "" $resources }}
+{{- $resources = merge $resources (dict "limits" (dict "memory" .)) }}
 {{- end }}
 ---
 apiVersion: apps/v1
@@ -16,9 +25,16 @@ kind: StatefulSet
 metadata:
   name: {{ $.Release.Name }}-{{ $name }}
   labels: {{- include "spanfold.labels" $ | nindent 4 }}
+  annotations:
+    spanfold/configured-replicas: {{ quote $configuredCount }}
 spec:
   serviceName: {{ $.Release.Name }}-nodes
-  replicas: {{ eq $name "core" | ternary $coreCount $group.replicas }}
+  {{- if not $isAutoscaled }}
+  replicas: {{ $isUnchanged | ternary $liveCount $configuredCount }}
+  {{- else if $live }}
+  {{- /* An autoscaler ignores a StatefulSet without replicas. */}}
+  replicas: {{ $liveCount | default 1 }}
+  {{- end }}
   # Without a quorum, no meta node becomes ready until all of them run.
   podManagementPolicy: Parallel
   minReadySeconds: 10
@@ -34,14 +50,16 @@ spec:
         spanfold-role-{{ . }}: "true"
         {{- end }}
     spec:
+      serviceAccountName: {{ include "spanfold.serviceAccountName" $ | quote }}
       automountServiceAccountToken: false
       # Service links would set variables with the prefix SPANFOLD_.
       enableServiceLinks: false
-      # On SIGTERM the node saves its streams on the workers. A drain is permanent, so no hook runs one.
-      terminationGracePeriodSeconds: 120
+      # On SIGTERM a worker waits for the restart lock, and a node saves its streams on the workers.
+      # A drain is permanent, so no hook runs one.
+      terminationGracePeriodSeconds: {{ $isWorker | ternary $lockSeconds 0 | add 120 }}
       imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
-      nodeSelector: {{ toJson $.Values.nodeSelector }}
-      tolerations: {{ toJson $.Values.tolerations }}
+      nodeSelector: {{ toJson (default $.Values.nodeSelector $group.nodeSelector) }}
+      tolerations: {{ toJson (default $.Values.tolerations $group.tolerations) }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -50,20 +68,25 @@ spec:
         # The default policy would make the data files group-readable at each start.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
+      {{- if $isWorker }}
       affinity:
-        # Any two pods may hold both copies of some data, so they must not share a machine.
+        # A worker holds the only other copy of some objects of each other worker, and a core pod a vote.
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "spanfold.labels" $ | nindent 18 }}
+                  spanfold-role-worker: "true"
+      {{- end }}
       topologySpreadConstraints:
-        - topologyKey: topology.kubernetes.io/zone
+        {{- range $key, $policy := dict "topology.kubernetes.io/zone" $.Values.whenZoneSpreadUnsatisfiable "kubernetes.io/hostname" "ScheduleAnyway" }}
+        - topologyKey: {{ $key }}
           maxSkew: 1
-          whenUnsatisfiable: {{ $.Values.whenZoneSpreadUnsatisfiable | quote }}
+          whenUnsatisfiable: {{ quote $policy }}
           labelSelector:
             matchLabels: {{- include "spanfold.labels" $ | nindent 14 }}
               app.kubernetes.io/component: {{ $name }}
+        {{- end }}
       containers:
         - name: spanfold
           image: {{ required "image is empty, expected an image built from the Dockerfile" $.Values.image | quote }}
@@ -72,6 +95,8 @@ spec:
             - --id=$(POD_NAME)
             - --roles={{ join "," $roles }}
             - --zone=$(POD_ZONE)
+            # Collectors may share a machine, because a stream's two copies are on different ones.
+            - --machine-id=$(NODE_NAME)
             - --advertise-host=$(POD_NAME).{{ $domain }}
             - --join={{ join "," $metaAddresses }}
             - --data-dir=/var/lib/spanfold/node
@@ -84,12 +109,18 @@ spec:
             - --listen=0.0.0.0:9481
             - --meta-listen=0.0.0.0:9482
             - --log-format=json
-            {{- range $.Values.extraArgs }}
+            {{- if $isWorker }}
+            # Kubernetes updates all StatefulSets at once, and readiness orders the pods of only one.
+            - --restart-lock-timeout={{ $lockSeconds }}s
+            {{- end }}
+            {{- range concat (default list $.Values.extraArgs) (default list $group.extraArgs) }}
             - {{ quote . }}
             {{- end }}
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: NODE_NAME
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: POD_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           envFrom: {{ toJson $.Values.envFrom }}
@@ -102,13 +133,13 @@ spec:
           readinessProbe:
             # A core pod stays in the OTLP service without a metadata quorum, because it still accepts spans.
             # One that refuses spans leaves the API service too, so keep_api keeps it if no other pod would be left.
-            httpGet: {scheme: HTTPS, port: 9485, path: "/readyz?role={{ first $roles }}&keep_api"}
+            httpGet: {scheme: HTTPS, port: 9485, path: "/readyz?role={{ first $roles }}&keep_api{{ if $isWorker }}&rejoined{{ end }}"}
             timeoutSeconds: 5
             periodSeconds: 5
           lifecycle:
             # The services stop routing to the pod before it closes its listeners.
             preStop: {sleep: {seconds: 5}}
-          resources: {{ toJson $group.resources }}
+          resources: {{ toJson $resources }}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -33,6 +33,8 @@ type Handler struct {
 	receiver  atomic.Pointer[receiver.Receiver]
 	network   atomic.Pointer[transport.TCP]
 	identity  *security.Identity // Nil if TLS is off.
+	// hasRejoined stays true, so a later failure of another node does not make this one unready.
+	hasRejoined atomic.Bool
 }
 
 // NewHandler returns the handler of a node that is live but not ready.
@@ -82,8 +84,19 @@ func (handler *Handler) isNeededForQueries(ctx context.Context) bool {
 	})
 }
 
+// checkRejoined needs a node that has joined.
+func (handler *Handler) checkRejoined() error {
+	if handler.hasRejoined.Load() {
+		return nil
+	}
+	err := handler.node.Load().Query().CheckRejoined()
+	handler.hasRejoined.CompareAndSwap(false, err == nil)
+	return err
+}
+
 // serveReadiness checks the roles in the parameter role, or else all roles of the node. The parameter
 // keep_api is for a load balancer that uses one check for all ports: it must not remove the last query nodes.
+// The parameter rejoined is for a rolling restart.
 func (handler *Handler) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	roleNames := request.URL.Query()["role"]
 	if len(roleNames) == 0 {
@@ -99,8 +112,13 @@ func (handler *Handler) serveReadiness(writer http.ResponseWriter, request *http
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", role, err))
 		}
 	}
-	keepsAPI := request.URL.Query().Has("keep_api")
-	if failure != nil && (!keepsAPI || !handler.isNeededForQueries(request.Context())) {
+	if failure != nil && request.URL.Query().Has("keep_api") && handler.isNeededForQueries(request.Context()) {
+		failure = nil
+	}
+	if failure == nil && request.URL.Query().Has("rejoined") {
+		failure = handler.checkRejoined()
+	}
+	if failure != nil {
 		http.Error(writer, failure.Error(), http.StatusServiceUnavailable)
 		return
 	}
