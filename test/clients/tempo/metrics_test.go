@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,11 @@ import (
 // queryMetrics takes the path below /api/metrics, with its parameters other than q.
 func (source dataSource) queryMetrics(t *testing.T, path, query string) (document api.MetricsResponse) {
 	t.Helper()
-	response := source.sendRequest(t, "/api/metrics/"+path+"&q="+url.QueryEscape(query), "application/json")
+	var response httpResponse
+	waitUntil(t, "no stall was reported", func() bool { // A stall on a busy machine makes a result an estimate.
+		response = source.sendRequest(t, "/api/metrics/"+path+"&q="+url.QueryEscape(query), "application/json")
+		return response.statusCode != http.StatusServiceUnavailable && !strings.Contains(string(response.body), api.MetricsStatusPartial)
+	})
 	if response.statusCode != http.StatusOK {
 		t.Fatalf("%s: status is %d, expected 200: %s", query, response.statusCode, response.body)
 	}
@@ -37,8 +42,7 @@ func listLabels(series api.MetricsSeries) (labels []string) {
 // waitUntilStored waits until a metrics query covers the range of path.
 func waitUntilStored(t *testing.T, source dataSource, path string) {
 	waitUntil(t, "the range was stored", func() bool {
-		return source.sendRequest(t, "/api/metrics/"+path+"&q={}|rate()", "").statusCode == http.StatusOK &&
-			source.queryMetrics(t, path, "{ status = error } | rate()").Message == ""
+		return source.queryMetrics(t, path, "{ status = error } | rate()").Message == ""
 	})
 }
 
