@@ -75,7 +75,11 @@ func (appender *Appender) MaintainStreams(offer *state.PeerOffer) error {
 		}
 		if current := snapshot.FindNode(peer.ID); current != nil && current.CanHoldReplicas() {
 			peer.Process, peer.SharesHost = current.Process, current.SharesHost(&environment.Self)
-			if err := appender.registerStream(peer, snapshot.Revision); err != nil {
+			err := appender.registerStream(peer, snapshot.Revision, len(appender.listWriters()) > 0) // No request waits for a standby.
+			if errors.Is(err, task.ErrCombinerFailed) {
+				err = appender.registerStream(peer, snapshot.Revision, false)
+			}
+			if err != nil {
 				failure = fmt.Errorf("register a stream with %s: %w", peer.ID, err)
 			}
 		}
@@ -112,7 +116,9 @@ func (appender *Appender) retireOtherStreams(offer *state.PeerOffer) {
 	appender.awaitsOtherHost = !offer.HasOtherHost
 }
 
-func (appender *Appender) registerStream(peerNode state.Peer, revision meta.Revision) error {
+// registerStream sends one transaction for a new ID. A second one for that ID could be applied after the stream was used
+// and deleted, and restore its first record (journal/bug-delayed-stream-registration.md).
+func (appender *Appender) registerStream(peerNode state.Peer, revision meta.Revision, usesCombiner bool) error {
 	environment, store := appender.environment, appender.store
 	appender.idRevision = max(appender.idRevision+1, revision)
 	owner, peer := environment.Self.Process, peerNode.Process
@@ -123,10 +129,10 @@ func (appender *Appender) registerStream(peerNode state.Peer, revision meta.Revi
 	key := state.KindStream.FormatName(stream.ID).Key()
 	conditions := slices.Concat([]meta.Condition{{Key: key}}, owner.ListHolderConditions(), peer.ListHolderConditions())
 	var err error
-	if writes := []meta.Write{{Key: key, Value: state.Encode(stream)}}; len(appender.listWriters()) == 0 {
+	if writes := []meta.Write{{Key: key, Value: state.Encode(stream)}}; usesCombiner {
+		stream.Revision, err = task.CommitThroughCombiner(environment, conditions, writes)
+	} else {
 		stream.Revision, err = environment.Meta.Commit(conditions, writes)
-	} else { // No request waits for a standby.
-		stream.Revision, err = task.CommitBatched(environment, conditions, writes)
 	}
 	failpoint.Reach(failpoint.StreamRegistered)
 	store.mutex.Lock()

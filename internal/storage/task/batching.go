@@ -23,6 +23,9 @@ const (
 	maxQueuedTransactions = 1024
 )
 
+// ErrCombinerFailed is wrapped by the errors of the call in CommitThroughCombiner.
+var ErrCombinerFailed = errors.New("the combiner has not confirmed the transaction")
+
 // transaction holds the arguments of meta.Store.Commit.
 type transaction struct {
 	Conditions []meta.Condition `json:"conditions"`
@@ -135,15 +138,29 @@ func joinTransactions(batch []*queuedTransaction) (joined transaction, isValid b
 	return joined, true
 }
 
-// CommitBatched commits through this node's combiner, and directly if it has none or that fails. Other transactions may
-// get the same revision. After any error, also meta.ErrConflict, the transaction may have been applied.
-func CommitBatched(environment *state.Environment, conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
-	if combiner := environment.View.Get().FindWorker(environment.View.GetCombiner()); combiner != nil {
-		revision, err := transport.CallJSON[meta.Revision](
-			environment.Network, combiner.FormatTarget(), transport.MethodCommitBatched, batchTimeout, transaction{conditions, writes})
-		if err == nil {
-			return revision, nil
-		}
+// CommitThroughCombiner sends a transaction once to this node's combiner, or commits directly if it has none. Other
+// transactions may get the same revision. After any error, the transaction may have been applied, or be applied at any
+// later time, as when a paused combiner resumes.
+func CommitThroughCombiner(environment *state.Environment, conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
+	combiner := environment.View.Get().FindWorker(environment.View.GetCombiner())
+	if combiner == nil {
+		return environment.Meta.Commit(conditions, writes)
 	}
-	return environment.Meta.Commit(conditions, writes)
+	revision, err := transport.CallJSON[meta.Revision](
+		environment.Network, combiner.FormatTarget(), transport.MethodCommitBatched, batchTimeout, transaction{conditions, writes})
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrCombinerFailed, err)
+	}
+	return revision, nil
+}
+
+// CommitBatched repeats the transaction directly if the combiner fails. So conditions must never hold again once it is
+// applied: a record's revision qualifies, and the absence of a key does not. After any error, also meta.ErrConflict, the
+// transaction may have been applied.
+func CommitBatched(environment *state.Environment, conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
+	revision, err := CommitThroughCombiner(environment, conditions, writes)
+	if errors.Is(err, ErrCombinerFailed) {
+		return environment.Meta.Commit(conditions, writes)
+	}
+	return revision, err
 }
