@@ -64,6 +64,8 @@ type cluster struct {
 	binding *clusterid.Binding
 	// workerStartCount is the number of worker processes so far, each of which has at most one writer ID.
 	workerStartCount int
+	// relaysAllPolls makes the nodes that start use relays in a cluster of any size.
+	relaysAllPolls bool
 	// logOutput, unless nil, receives the logs of the nodes that start.
 	logOutput io.Writer
 	// driver runs the clients, the faults and the checks.
@@ -160,6 +162,9 @@ func (cluster *cluster) startNode(target *machine) {
 	}
 	options.Zone, options.Network = target.zone, slowReduceNetwork{endpoint, target, process}
 	options.SampleCPU = process.SampleCPU
+	if cluster.relaysAllPolls {
+		options.MinRelayedNodeCount = 1
+	}
 	options.Meta = slowStepStore{unreadableSetStore{options.Meta, target}, target, process}
 	if cluster.bucket != nil {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge

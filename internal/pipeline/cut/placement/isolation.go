@@ -56,9 +56,13 @@ func (reachability *Reachability) listSuspects(snapshot *state.Snapshot, poll *p
 	if len(silentWorkers) > 1 {
 		addGroup(silentWorkers...)
 	}
+	// The silence of a collector with a relay is no evidence about this worker's links.
+	isRelayed := func(node *state.Node) bool {
+		return reachability.environment.RelaysPolls(snapshot) && node.IsOnlyCollector()
+	}
 	for _, stream := range snapshot.Streams {
 		if !stream.IsClosed() && isUnreachable(poll, stream.Owner.ID) && isUnreachable(poll, stream.Peer.ID) {
-			addGroup(snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID))
+			addGroup(slices.DeleteFunc([]*state.Node{snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID)}, isRelayed)...)
 		}
 	}
 	for _, node := range suspects {

@@ -46,7 +46,8 @@ func (poller *Poller) listRelays(snapshot *state.Snapshot) *relayGroups {
 			poller.getLiveness(record) == transport.LivenessDead {
 			continue
 		}
-		if alive = append(alive, record); node.silentTickCount <= 1 && (node.outstandingRound == nil || now-node.sentAt < overdueDelay) {
+		isOnTime := node.silentTickCount <= 1 && (node.outstandingRound == nil || now-node.sentAt < overdueDelay)
+		if alive = append(alive, record); isOnTime && !slices.Contains(snapshot.Coordinator.SlowWorkers, record.ID) {
 			responsive = append(responsive, record)
 		}
 	}

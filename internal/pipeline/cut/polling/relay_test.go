@@ -88,3 +88,14 @@ func TestFailuresOfRelaysAndTheirCollectors(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowWorkerIsNoRelay(t *testing.T) {
+	runRelayTest(func(cluster *fixture) {
+		cluster.runTick()
+		slowID := cluster.nodes["c"].relayID
+		cluster.snapshot.Coordinator.SlowWorkers = []string{slowID}
+		if result, relayID := cluster.runTick(), cluster.nodes["c"].relayID; relayID == slowID || result.SilentTicks["c"] > 0 {
+			t.Errorf("the relay is %q with the silent ticks %v, expected another worker than %s and an answer", relayID, result.SilentTicks, slowID)
+		}
+	})
+}
