@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -21,7 +22,23 @@ func (cluster *cluster) measureStepDelays(step state.Kind, flushCount int) (dela
 	return delays
 }
 
-// The slow worker has no partition, so the coordinator does not find it slow, and no call to it times out.
+// findOrAddSpareWorker returns a worker that has no partition, and is neither the coordinator nor a combiner.
+func (cluster *cluster) findOrAddSpareWorker() *machine {
+	for {
+		snapshot := cluster.readSnapshot()
+		busyIDs := slices.Concat(snapshot.Coordinator.Assignments, []string{snapshot.Coordinator.Leader.ID}, slices.Collect(maps.Values(snapshot.AssignCombiners())))
+		for _, worker := range cluster.listMachines(state.RoleWorker) {
+			if !slices.Contains(busyIDs, worker.id) {
+				return worker
+			}
+		}
+		cluster.addMachine(state.RoleWorker)
+		cluster.sleep(10 * time.Second)
+	}
+}
+
+// The simulated CPU probe omits SchedulingDelay, so the coordinator does not find the worker slow, and no call to it
+// times out. Only hedges avoid it. They do not apply to a combiner.
 func TestSlowHolderDoesNotDelayFlushes(t *testing.T) {
 	runScenario(t, func(cluster *cluster) {
 		const flushCount, schedulingDelay = 12, 500 * time.Millisecond
@@ -33,10 +50,7 @@ func TestSlowHolderDoesNotDelayFlushes(t *testing.T) {
 			cluster.startPinnedClient(target, 3*time.Minute, time.Second, 0)
 		}
 		cluster.sleep(30 * time.Second)
-		record, workers := cluster.readSnapshot().Coordinator, cluster.listMachines(state.RoleWorker)
-		holder := workers[slices.IndexFunc(workers, func(worker *machine) bool {
-			return worker.id != record.Leader.ID && !slices.Contains(record.Assignments, worker.id)
-		})]
+		holder := cluster.findOrAddSpareWorker()
 		holder.process.SchedulingDelay = schedulingDelay
 		delays := cluster.measureStepDelays(state.KindMerge, flushCount)
 		if limit := 2 * schedulingDelay; slices.Max(delays) > limit {

@@ -136,7 +136,9 @@ func (test *environment) sendInvalidSpans(t testing.TB, collector string, servic
 func (test *environment) checkDrainedCollector(t *testing.T) {
 	test.runCommand(t, 0, "is drained", "node", "drain", "collector-0")
 	waitForResponse(t, "http://"+test.monitorAddresses["collector-0"]+"/readyz?role=collector", "", http.StatusServiceUnavailable, "collector: ")
-	test.sendSpans(t, "collector-0", http.StatusServiceUnavailable, formatResourceSpans("billing", time.Now().Unix(), 1, 1))
+	// The 503 that closes an idle connection has no body and is not counted, and load shedding has another reason.
+	request := `{"resourceSpans":[` + formatResourceSpans("billing", time.Now().Unix(), 1, 1) + `]}`
+	waitForResponse(t, test.cluster.FindNode("collector-0").OTLPHTTP+"/v1/traces", request, http.StatusServiceUnavailable, "no stream with a live peer")
 	test.waitForVector(t, `count(ALERTS{alertname="SpanfoldRequestsRefused"})`, `{} 1`)
 }
 
