@@ -181,7 +181,7 @@ func (run *salvage) reconcileUploads(collection state.Collection) ([]*state.Obje
 	uploaded := slices.DeleteFunc(bucket.Uploaded, func(stored *state.Object) bool {
 		return run.snapshot.FindObject(stored.Name) == nil && origins.IsFromCopy(stored)
 	})
-	for batch := range slices.Chunk(bucket.Expired, task.MaxDeletedObjects) {
+	for _, batch := range state.GroupDeletions(bucket.Expired, task.MaxDeletedObjects) {
 		if err := run.expireEntries(collection, batch); err != nil {
 			return nil, err
 		}

@@ -156,7 +156,7 @@ func (run *salvage) computeSalvagedDigests() (map[int64]uint32, error) {
 }
 
 func (run *salvage) deleteEntries(objects []*state.Object) error {
-	for batch := range slices.Chunk(objects, task.MaxDeletedObjects) {
+	for _, batch := range state.GroupDeletions(objects, task.MaxDeletedObjects) {
 		err := run.commitStep(func(attempt *task.Attempt) error {
 			for _, stored := range batch {
 				attempt.Delete(stored.Key)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	blockPageDigitCount, resultPageDigitCount = 4, 6
 	// timeFieldBytes is the length of "<scope><duration class>-<last time>".
 	timeFieldBytes = 15
+	// A deletion rewrites its page, and maxRewrittenPageCount full pages fit in etcd's default request of 1.5 MiB.
+	maxRewrittenPageCount = 8
 )
 
 // CatalogLayout divides the keys that sort by time into pages.
@@ -40,4 +43,19 @@ func OpenCatalog(stored meta.Store) *packed.Store { return packed.NewStore(store
 // IsDueForPacking reports whether a catalog key has reached PackingAge at the Unix time now.
 func IsDueForPacking(key string, now int64) bool {
 	return parseLastTime(key) < now-ToSeconds(PackingAge)
+}
+
+// GroupDeletions divides objects into batches of up to maxCount, sorted by name, that one transaction can delete.
+func GroupDeletions(objects []*Object, maxCount int) (batches [][]*Object) {
+	remaining := slices.SortedFunc(slices.Values(objects), func(left, right *Object) int { return strings.Compare(left.Key, right.Key) })
+	for len(remaining) > 0 {
+		count, prefixes := 0, map[string]bool{}
+		for ; count < min(len(remaining), maxCount); count++ {
+			if prefixes[CatalogLayout(remaining[count].Key)] = true; len(prefixes) > maxRewrittenPageCount {
+				break
+			}
+		}
+		batches, remaining = append(batches, sortObjects(remaining[:count:count])), remaining[count:]
+	}
+	return batches
 }

@@ -2,7 +2,6 @@ package discard
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -44,7 +43,7 @@ func DeleteUploads(environment *state.Environment, lost []*state.Object) error {
 	catalog := &state.Snapshot{Objects: lost}
 	for partition := range partitionCount {
 		for _, collection := range []state.Collection{state.CollectionBlocks, state.CollectionResults} {
-			for batch := range slices.Chunk(catalog.ListObjects(collection.SelectPartition(partition)), task.MaxDeletedObjects) {
+			for _, batch := range state.GroupDeletions(catalog.ListObjects(collection.SelectPartition(partition)), task.MaxDeletedObjects) {
 				if err := runStep(batch, func(current *pass) error { return current.discardPartitionObjects(partition) }); err != nil {
 					return err
 				}
