@@ -16,7 +16,22 @@ const (
 	// deregistration of its deregistrationPlan.Remaining.
 	maxDeregistrationAttempts = 16
 	planTimeout               = 3 * time.Second
+	// maxStopRetryDelay is below the timeout of a metadata call, so a stop without a quorum waits for no second one.
+	maxStopRetryDelay = 2 * time.Second
+	maxStopRetryCount = 2
 )
+
+// retryStopStep repeats step after a prompt failure, as of a metadata member that is stopping too. The next call goes to
+// another member.
+func (node *Node) retryStopStep(step func() error) error {
+	scheduler := node.environment.Scheduler
+	deadline := scheduler.Uptime() + maxStopRetryDelay
+	err := step()
+	for retryCount := 0; err != nil && retryCount < maxStopRetryCount && scheduler.Uptime() < deadline; retryCount++ {
+		err = step()
+	}
+	return err
+}
 
 // deregistrationPlan is what a collector needs to know of the other nodes' records to delete its own.
 type deregistrationPlan struct {

@@ -37,8 +37,10 @@ type machine struct {
 	slowStep state.Kind
 	// streamConflictCount is the number of its next commits of a stream's record that fail with a conflict.
 	streamConflictCount int
-	process             *simulation.Process // Nil while the node is down.
-	node                *roles.Node
+	// streamCommitError, unless nil, is returned in place of those conflicts.
+	streamCommitError error
+	process           *simulation.Process // Nil while the node is down.
+	node              *roles.Node
 	// isReserved is true while a fault controls the machine's process.
 	isReserved bool
 }

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -45,7 +46,7 @@ func (store slowStepStore) Commit(conditions []meta.Condition, writes []meta.Wri
 	if store.machine.streamConflictCount > 0 && len(writes) > 0 &&
 		strings.HasPrefix(writes[len(writes)-1].Key, state.KindStream.Range().Start) {
 		store.machine.streamConflictCount--
-		return 0, meta.ErrConflict
+		return 0, cmp.Or(store.machine.streamCommitError, meta.ErrConflict)
 	}
 	return store.Store.Commit(conditions, writes)
 }

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -39,6 +40,19 @@ func TestStoppedCollectorDeregistersAfterConflicts(t *testing.T) {
 		restartGracefully(cluster, stopped, func() {
 			if cluster.readSnapshot().FindNode(stopped.id) != nil {
 				t.Errorf("%s is registered after its stop", stopped.id)
+			}
+		})
+	})
+}
+
+// A metadata member that stops together with the collector fails the call in flight.
+func TestStoppedCollectorDeregistersAfterFailedCommit(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		stopped := cluster.machines[0]
+		stopped.streamConflictCount, stopped.streamCommitError = 1, io.EOF
+		restartGracefully(cluster, stopped, func() {
+			if cluster.readSnapshot().FindNode(stopped.id) != nil || stopped.streamConflictCount > 0 {
+				t.Errorf("%s is registered after its stop, or no commit has failed: streamConflictCount=%d", stopped.id, stopped.streamConflictCount)
 			}
 		})
 	})
