@@ -55,8 +55,11 @@ func (evidence *Evidence) addForgottenCounts(
 	snapshot *state.Snapshot, view *state.View, counts []decide.ForgottenCount,
 ) bool {
 	summary := *evidence.summary
+	// The trace may have left memory since the summary, and restores into other partition counts can duplicate a row.
+	isCounted := map[int64]bool{summary.FirstSeen: true}
 	for _, count := range counts {
-		if count.FirstSeen != evidence.summary.FirstSeen { // Otherwise the trace has left memory since the summary.
+		if !isCounted[count.FirstSeen] {
+			isCounted[count.FirstSeen] = true
 			summary.FirstSeen, summary.SpanCount = min(summary.FirstSeen, count.FirstSeen), summary.SpanCount+count.SpanCount
 		}
 	}
