@@ -45,6 +45,8 @@ type recentResults struct {
 	busyUntil                time.Duration
 	// minRevision is the highest one that the node has used for a reply.
 	minRevision meta.Revision
+	// committedAt is the uptime after the node's latest change of the rules.
+	committedAt time.Duration
 	// next is newer than served, and was opened at openedAt. Either may be nil.
 	served, next *openedResults
 	openedAt     time.Duration
@@ -57,9 +59,16 @@ func (recent *recentResults) recordRevision(revision meta.Revision) {
 	recent.minRevision = max(recent.minRevision, revision)
 }
 
+// recordCommit must precede the reply to a request that has committed before the uptime now.
+func (recent *recentResults) recordCommit(now time.Duration) {
+	recent.mutex.Lock()
+	defer recent.mutex.Unlock()
+	recent.committedAt = max(recent.committedAt, now)
+}
+
 // serveIfUsable needs the mutex.
 func (recent *recentResults) serveIfUsable(results *openedResults, now time.Duration) bool {
-	if results == nil || results.snapshot.Revision < recent.minRevision || now-results.confirmedAt > maxStaleness {
+	if results == nil || results.snapshot.Revision < recent.minRevision || results.confirmedAt < max(now-maxStaleness, recent.committedAt) {
 		return false
 	}
 	recent.served, recent.minRevision = results, results.snapshot.Revision

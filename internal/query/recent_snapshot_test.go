@@ -47,7 +47,11 @@ func TestBusyNodeServesRecentResults(t *testing.T) {
 	checkStep("it is slow", maxPrefetchDuration, 70, 59)
 	recent.recordRevision(75)
 	checkStep("after a newer reply", 0, 80, 79)
-	checkStep("unconfirmed", maxStaleness, 90, 90)
+	recent.recordCommit(step.now)
+	checkStep("after an own commit", 0, 84, 84)
+	step.confirmedAt = step.now
+	checkStep("the follower has that commit", 0, 88, 87)
+	checkStep("unconfirmed", maxStaleness+1, 90, 90)
 	step.confirmedAt = step.now + busyDuration
 	checkStep("idle again", busyDuration, 100, 100)
 }

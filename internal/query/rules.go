@@ -26,7 +26,9 @@ func (service *Service) ApplyRules(ctx context.Context, request api.ApplyRequest
 	if err := service.CheckStarted(); err != nil {
 		return api.ApplyResponse{}, err
 	}
-	return ruleset.Apply(ctx, service.environment, service.includeRuleArchives(), service.applyLock, request)
+	response, err := ruleset.Apply(ctx, service.environment, service.includeRuleArchives(), service.applyLock, request)
+	service.recent.recordCommit(service.environment.Scheduler.Uptime())
+	return response, err
 }
 
 // DiffRules returns what ApplyRules would change.
