@@ -14,6 +14,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxConsumedStreamBytes bounds the last segment of an open stream's replica, which stays when it is consumed.
@@ -47,7 +48,7 @@ func (cluster *cluster) readMetadata() ([]meta.Entry, error) {
 		return nil, err
 	}
 	defer store.Close()
-	entries, _, err := store.Read(meta.SelectPrefix("spanfold/"))
+	entries, _, err := state.OpenCatalog(store).Read(meta.SelectPrefix("spanfold/"))
 	return entries, err
 }
 
