@@ -38,7 +38,7 @@ and its successor, which fetches more digests at once, could unsample the trace.
 A trace that begins on a missing stream is first seen minutes after its cut, and released at once. It therefore gets the cut of its position, not of its arrival.
 The simulated scenario did not notice when that was removed, so a unit test covers it.
 
-A release without a stream would have fixed the decision before that stream's matches were known. It now stores the revocable spans singly. An estimate gives those the weight 0, so it is low for such an outage.
+A release without a stream would have fixed the decision before that stream's matches were known. It now stores the revocable spans singly. They [keep their ratio](bug-estimate-without-stream.md) for estimates.
 
 An exemplar must stay stored, and is chosen a hold before the decision. Withholding all sampled exemplars was the first plan. But a trace within the lowest rule's ratio cannot be unsampled, so rules that only raise ratios lose none.
 

@@ -9,8 +9,8 @@ import (
 )
 
 // A keep is the reason, the window and the sample ratio of one span. Its encoding is the reason, with newWindowFlag if
-// the difference from the previous span's window follows as a varint, and with newRatioFlag if the span is sampled and
-// its ratio follows, because it differs from that of the previous sampled span.
+// the difference from the previous span's window follows as a varint, and with newRatioFlag if the reason has a ratio and
+// that follows, because it differs from the previous one.
 const newWindowFlag, newRatioFlag = 0x80, 0x40
 
 // keepEncoder holds what the next keep is compared with.
@@ -26,7 +26,7 @@ func (encoder *keepEncoder) appendKeep(buffer []byte, reason Reason, windowStart
 		buffer[tagIndex] |= newWindowFlag
 		buffer, encoder.windowStart = binary.AppendVarint(buffer, windowStart-encoder.windowStart), windowStart
 	}
-	if reason == ReasonSample && sampleRatio != encoder.sampleRatio {
+	if reason.HasSampleRatio() && sampleRatio != encoder.sampleRatio {
 		buffer[tagIndex] |= newRatioFlag
 		buffer, encoder.sampleRatio = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(sampleRatio)), sampleRatio
 	}
@@ -63,7 +63,7 @@ func (decoder *keepDecoder) readKeep(target *annotation) error {
 		}
 	}
 	target.reason, target.windowStart, target.sampleRatio = Reason(tag&^(newWindowFlag|newRatioFlag)), decoder.windowStart, 0
-	if target.reason == ReasonSample {
+	if target.reason.HasSampleRatio() {
 		target.sampleRatio = decoder.sampleRatio
 	}
 	if target.reason >= ReasonCount {

@@ -13,7 +13,7 @@ func TestBuildAndMergePreserveSampleRatios(t *testing.T) {
 	checkNoError(t, ScanTraces(table, func(id otlp.TraceID, stored []StoredSpan) error {
 		for _, span := range stored {
 			var expected float32
-			if spanCount++; span.Reason == ReasonSample {
+			if spanCount++; span.Reason == ReasonSample || span.Reason == ReasonMissingCollector {
 				expected = testSpan{traceID: id}.computeSampleRatio()
 			}
 			if span.SampleRatio != expected {
@@ -34,7 +34,7 @@ func TestComputeWeight(t *testing.T) {
 		expected float64
 	}{
 		{ReasonError, 0, 1}, {ReasonRule, 0, 1}, {ReasonSample, 1, 1}, {ReasonSample, 0.1, 10}, {ReasonSample, 0.001, 1000},
-		{ReasonSample, 0, 4}, {ReasonCardinality, 0, 0}, {ReasonOutOfWindow, 0, 0},
+		{ReasonSample, 0, 4}, {ReasonCardinality, 0, 0}, {ReasonOutOfWindow, 0, 0}, {ReasonMissingCollector, 0, 0}, {ReasonMissingCollector, 0.1, 10},
 	} {
 		if actual := test.reason.ComputeWeight(test.ratio, 0.25); actual != test.expected {
 			t.Errorf("the weight for the reason %s and the ratio %v is %v, expected %v", test.reason, test.ratio, actual, test.expected)

@@ -14,8 +14,8 @@ type StoredSpan struct {
 	Encoded     []byte         // The Span message body.
 	Reason      Reason
 	WindowStart int64 // Unix seconds.
-	// SampleRatio is the ratio with which the trace was sampled. It is 0 unless Reason is ReasonSample, and in the spans
-	// that releases up to 0.4.0 have stored.
+	// SampleRatio is the ratio with which the trace was sampled. With ReasonMissingCollector, it is that of an open
+	// decision to sample it, or 0. It is 0 with other reasons, and in the spans that releases up to 0.4.0 have stored.
 	SampleRatio float32
 }
 

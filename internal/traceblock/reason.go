@@ -31,12 +31,17 @@ var reasonNames = [ReasonCount]string{
 // KeepsTrace reports whether the reason applies to a whole trace, and not to one span.
 func (reason Reason) KeepsTrace() bool { return reason >= ReasonError && reason <= ReasonSample }
 
+// HasSampleRatio reports whether a span with the reason is stored with a StoredSpan.SampleRatio.
+func (reason Reason) HasSampleRatio() bool {
+	return reason == ReasonSample || reason == ReasonMissingCollector
+}
+
 // ComputeWeight returns the number of spans for which a stored one stands in an estimate over all traffic. A single
-// span of a trace that is not kept has 0, because the sample represents it. sampleRatio is that of StoredSpan, and
-// legacyRatio, the cluster's initial one, replaces 0.
+// span outside the sample has 0, because the sample represents it. sampleRatio is that of StoredSpan. With
+// ReasonSample, legacyRatio, the cluster's initial one, replaces 0.
 func (reason Reason) ComputeWeight(sampleRatio float32, legacyRatio float64) float64 {
 	switch ratio := cmp.Or(ExpandRatio(sampleRatio), legacyRatio); {
-	case reason == ReasonSample && ratio > 0:
+	case reason == ReasonSample && ratio > 0, sampleRatio > 0:
 		return 1 / ratio
 	case reason.KeepsTrace():
 		return 1

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -112,6 +113,63 @@ func TestSampleDecisionIsMadeOnce(t *testing.T) {
 	})
 }
 
+// killOwnerAndPeers returns the machines that it has stopped, so that the streams of owner are missing.
+func (cluster *cluster) killOwnerAndPeers(owner *machine) (stopped []*machine) {
+	for _, target := range cluster.listMachines(state.RoleCollector) {
+		isPeer := func(stream *state.Stream) bool { return stream.Owner.ID == owner.id && stream.Peer.ID == target.id }
+		if target == owner || slices.ContainsFunc(cluster.readSnapshot().Streams, isPeer) {
+			stopped = append(stopped, target)
+		}
+	}
+	for _, target := range stopped {
+		target.killNode()
+	}
+	return stopped
+}
+
+// sendToRunningCollector omits the attempts at stopped collectors, which could take longer than the lateness.
+func (cluster *cluster) sendToRunningCollector(spans []testSpan) {
+	running := slices.DeleteFunc(cluster.listMachines(state.RoleCollector), func(target *machine) bool { return target.node == nil })
+	for index := 0; !cluster.exportSpans(running[index%len(running)], spans); index++ {
+		cluster.sleep(100 * time.Millisecond)
+	}
+}
+
+// The spans of a release without a stream have open sample decisions, and are stored singly.
+func TestEstimateCountsSpansReleasedWithoutStream(t *testing.T) {
+	sampleHalf := func(settings *state.Settings) {
+		settings.SampleRatio, settings.TraceMemory, settings.Lateness = 0.5, 15*time.Minute, 2*time.Minute
+	}
+	runWithPolicy(t, 2, sampleHalf, func(cluster *cluster) {
+		const traceCount = 400
+		for range 4 {
+			cluster.addMachine(state.RoleCollector)
+		}
+		cluster.separateRoles()
+		start, stopped := cluster.Now(), cluster.killOwnerAndPeers(cluster.machines[len(cluster.machines)-1])
+		var spans []testSpan
+		for index := range 3 * traceCount {
+			customer := []int{otherCustomer, sampledCustomer, droppedCustomer}[index%3]
+			spans = append(spans, testSpan{traceID: pcommon.TraceID{1, byte(index), byte(index >> 8)}, customer: customer, endTime: cluster.Now()})
+		}
+		cluster.sendToRunningCollector(spans)
+		cluster.sleep(state.UnconfirmedReleaseTimeout + 2*time.Minute)
+		cluster.checkTrace(spans[2].traceID, "pending 1")
+		for _, target := range stopped {
+			cluster.startNode(target)
+		}
+		cluster.checkPromises()
+		for index, expected := range []float64{traceCount, traceCount, 0} {
+			var response api.MetricsResponse
+			query := fmt.Sprintf("{ span.customer = %d } | count_over_time()", spans[index].customer)
+			failure := cluster.queryTempoRange(t, "metrics/query", query, start.Add(-time.Second), &response)
+			if len(response.Series) != 1 || math.Abs(response.Series[0].Value-expected) > expected/5 {
+				t.Errorf("%s returns %s %s, expected about %v", query, state.Encode(response.Series), failure, expected)
+			}
+		}
+	})
+}
+
 // A release without a stream stores every span. That must not fix a decision which the stream's spans change.
 func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
 	// The client also retries at the stopped collectors, which can take longer than a short lateness.
@@ -130,24 +188,10 @@ func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
 		}) {
 			t.Error("the spans are not acknowledged")
 		}
-		var stopped []*machine
-		for _, target := range cluster.listMachines(state.RoleCollector) {
-			isPeer := func(stream *state.Stream) bool { return stream.Owner.ID == owner.id && stream.Peer.ID == target.id }
-			if target == owner || slices.ContainsFunc(cluster.readSnapshot().Streams, isPeer) {
-				stopped = append(stopped, target)
-			}
-		}
-		for _, target := range stopped {
-			target.killNode()
-		}
-		running := slices.DeleteFunc(cluster.listMachines(state.RoleCollector), func(target *machine) bool { return target.node == nil })
-		roots := []testSpan{
+		stopped := cluster.killOwnerAndPeers(owner)
+		cluster.sendToRunningCollector([]testSpan{
 			{traceID: droppedID, customer: otherCustomer, endTime: cluster.Now()}, {traceID: sampledID, customer: droppedCustomer, endTime: cluster.Now()},
-		}
-		// Attempts at stopped collectors could take longer than the lateness.
-		for index := 0; !cluster.exportSpans(running[index%len(running)], roots); index++ {
-			cluster.sleep(100 * time.Millisecond)
-		}
+		})
 		cluster.sleep(state.UnconfirmedReleaseTimeout + 2*time.Minute)
 		if trace, err := cluster.getQueryService().GetTrace(context.Background(), droppedID.String()); trace.KeepReason != "missing_collector" {
 			t.Errorf("the keep reason is %q with error %v, expected missing_collector", trace.KeepReason, err)

@@ -33,7 +33,7 @@ type KeptEncoder struct {
 }
 
 // AppendChunk appends the encoded rows as bytes, and then each row's partition, reason and window difference,
-// and the ratio of a sampled one.
+// and its ratio if the reason has one.
 func (kept *KeptEncoder) AppendChunk(buffer []byte, batch *spanbatch.Batch, rows []traceblock.KeptRow) []byte {
 	kept.rowIndexes = kept.rowIndexes[:0]
 	for _, row := range rows {
@@ -46,7 +46,7 @@ func (kept *KeptEncoder) AppendChunk(buffer []byte, batch *spanbatch.Batch, rows
 	for _, row := range rows {
 		buffer = append(binary.AppendUvarint(buffer, uint64(row.Partition)), byte(row.Reason))
 		buffer, window = binary.AppendVarint(buffer, row.WindowStart-window), row.WindowStart
-		if row.Reason == traceblock.ReasonSample {
+		if row.Reason.HasSampleRatio() {
 			bits := math.Float32bits(row.SampleRatio)
 			buffer, ratioBits = binary.AppendUvarint(buffer, uint64(bits^ratioBits)), bits
 		}
@@ -116,7 +116,7 @@ func (divider *keptDivider) readChunk(chunks *codec.Decoder) error {
 		}
 		window += chunks.ReadVarint()
 		row := traceblock.KeptRow{RowIndex: uint32(index), Reason: reason, WindowStart: window}
-		if reason == traceblock.ReasonSample {
+		if reason.HasSampleRatio() {
 			ratioBits ^= uint32(chunks.ReadUvarint())
 			row.SampleRatio = math.Float32frombits(ratioBits)
 		}

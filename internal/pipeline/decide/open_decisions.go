@@ -177,10 +177,11 @@ func (memory *memory) findReleasableCut() int64 {
 	return memory.watermark.Cut
 }
 
-// withholdOpenSample returns the verdict of an unconfirmed release, for a span whose trace has word.
+// withholdOpenSample returns the verdict of an unconfirmed release, for a span whose trace has word. The span of an
+// open decision keeps the ratio as its detail, because it still represents the unsampled traces in estimates.
 func withholdOpenSample(verdict byte, word uint64) byte {
 	if verdict == byte(traceblock.ReasonSample) && byte(word>>committedReasonShift)&VerdictDuplicate != verdict {
-		return byte(traceblock.ReasonNone)
+		return byte(traceblock.ReasonMissingCollector)
 	}
 	return verdict
 }

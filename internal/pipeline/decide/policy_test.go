@@ -76,7 +76,7 @@ func TestReleaseWaitsForTheCommitOfItsSampleDecisions(t *testing.T) {
 		}
 	}
 	none, sampled := []byte{byte(traceblock.ReasonNone)}, []byte{byte(traceblock.ReasonSample)}
-	checkVerdicts(none, none, nil)
+	checkVerdicts(none, []byte{byte(traceblock.ReasonMissingCollector)}, nil)
 	loaded.markCommitted()
 	checkVerdicts(sampled, sampled, sampled)
 }

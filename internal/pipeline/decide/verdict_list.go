@@ -13,7 +13,7 @@ import (
 const (
 	verdictBits = 4
 	// VerdictDuplicate is the verdict of every copy of a span but the first. Any other verdict is a
-	// traceblock.Reason: the reason to keep the span's trace, or else the result of findDefaultReason.
+	// traceblock.Reason: the reason to keep the span's trace, or else the result of withholdOpenSample or findDefaultReason.
 	VerdictDuplicate = 1<<verdictBits - 1
 	traceTagBits     = 24
 )
@@ -33,20 +33,20 @@ type VerdictList struct {
 	detail  VerdictDetail
 }
 
-// VerdictDetail supplements a verdict. With ReasonSample it holds the bits of the ratio. With ReasonRule it is the
+// VerdictDetail supplements a verdict. If the reason has a sample ratio, it holds its bits. With ReasonRule it is the
 // RuleTag of the trace bound that keeps the trace, or 0.
 type VerdictDetail uint32
 
 // GetSampleRatio returns the ratio of a span that is stored for reason, or 0.
 func (detail VerdictDetail) GetSampleRatio(reason traceblock.Reason) float32 {
-	if reason != traceblock.ReasonSample {
+	if !reason.HasSampleRatio() {
 		return 0
 	}
 	return math.Float32frombits(uint32(detail))
 }
 
 func hasDetail(verdict byte) bool {
-	return verdict == byte(traceblock.ReasonSample) || verdict == byte(traceblock.ReasonRule)
+	return traceblock.Reason(verdict).HasSampleRatio() || verdict == byte(traceblock.ReasonRule)
 }
 
 func (list *VerdictList) appendDetail(detail VerdictDetail) {

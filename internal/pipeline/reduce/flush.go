@@ -267,7 +267,9 @@ func (flush *flush) applyVerdicts(
 			return fmt.Errorf("partition %d: %w", partition, err)
 		}
 		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdict), isCounted: true}
-		result.detail = byPartition[partition].Detail()
+		if result.reason != traceblock.ReasonNone { // addSpanScopedReasons must not find the detail of an earlier span.
+			result.detail = byPartition[partition].Detail()
+		}
 		switch {
 		case verdict == decide.VerdictDuplicate:
 			result.reason, result.isCounted = traceblock.ReasonNone, false

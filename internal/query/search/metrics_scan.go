@@ -180,7 +180,7 @@ func (counter *spanCounter) weighSpan(cursor *traceblock.Cursor) float64 {
 		return 1
 	}
 	if cursor.Reason != traceblock.ReasonSample {
-		return cursor.Reason.ComputeWeight(0, 0)
+		return cursor.Reason.ComputeWeight(cursor.SampleRatio, 0)
 	}
 	if counter.sampleWeight == 0 || cursor.SampleRatio != counter.sampleRatio {
 		counter.sampleRatio, counter.sampleWeight = cursor.SampleRatio, cursor.Reason.ComputeWeight(cursor.SampleRatio, counter.LegacyRatio)

@@ -266,7 +266,7 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 		if observed.weight == 0 {
 			return nil
 		}
-		if cursor.Reason == traceblock.ReasonSample {
+		if cursor.Reason.HasSampleRatio() {
 			if observed.stratum = stratumSampled; compiled.hasKeepRule {
 				tally.addSampledSpans(observed.traceHash, sampledTrace{1, observed.weight})
 			}
