@@ -11,6 +11,6 @@ type RulesCommand struct {
 	Suspend  RulesSuspendCommand  `cmd:"" help:"Stop evaluating rules until they are resumed."`
 	Resume   RulesResumeCommand   `cmd:"" help:"Evaluate suspended rules again."`
 	Test     RulesTestCommand     `cmd:"" help:"Run unit tests of rules offline."`
-	Import   RulesImportCommand   `cmd:"" help:"Convert a Collector configuration's spanmetrics and tail_sampling sections to a rule file."`
+	Import   RulesImportCommand   `cmd:"" help:"Convert a Collector configuration's spanmetrics, servicegraph and tail_sampling sections to a rule file."`
 	Preview  RulesPreviewCommand  `cmd:"" help:"Estimate the matches, groups and cost of rules from stored traces."`
 }

@@ -10,22 +10,30 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
 )
 
-// maxEmbeddedCount bounds the strings that are parsed as YAML.
-const maxEmbeddedCount = 100
+const (
+	// maxEmbeddedCount bounds the strings that are parsed as YAML.
+	maxEmbeddedCount = 100
+	// lastAppliedKey is the annotation in which kubectl keeps a copy of a resource.
+	lastAppliedKey = "kubectl.kubernetes.io/last-applied-configuration"
+)
 
 var (
 	componentSections = []string{"connectors", "processors"}
-	// embeddedPattern matches a string that may be a configuration, or the values of a chart with one.
-	embeddedPattern = regexp.MustCompile(`(?m)^\s*(?:connectors|processors):`)
+	// embeddedPattern matches a string that may be a configuration with a convertible component, in YAML or JSON, or the
+	// values of a chart with one. Other programs' configurations have processors too, and need not be valid YAML.
+	embeddedPattern = regexp.MustCompile(
+		`(?ms)(?:^|[{,])\s*"?(?:connectors|processors)"?:.*(?:span_?metrics|service_?graph|tail_?sampling)`)
 )
 
 // findConfigurations returns the Collector configurations within nodes, at any depth. So it needs no schema of
 // ConfigMaps, Helm values or operator resources, which hold one as a mapping or as a string.
 func (c *converter) findConfigurations(nodes []*yaml.Node) (found []*yaml.Node) {
-	for _, node := range nodes {
-		switch {
+	for index := 0; index < len(nodes); index++ {
+		switch node := nodes[index]; {
 		case isConfiguration(node):
 			found = append(found, node)
+		case node.Value == lastAppliedKey:
+			index++
 		case node.Kind == yaml.ScalarNode && embeddedPattern.MatchString(node.Value):
 			found = append(found, c.findConfigurations(c.readEmbeddedDocuments(node))...)
 		default:

@@ -25,8 +25,16 @@ func TestConfigurationsWithinOtherDocuments(t *testing.T) {
 	} {
 		checkConversion(t, content, nil, 2, fmt.Sprintf(`line %d: not converted: exporter "debug"`, exporterLine))
 	}
+	const encoded = `{"connectors": {"spanmetrics": {}}}`
+	for _, content := range []string{
+		"data:\n  config.json: '" + encoded + "'",
+		"metadata:\n  annotations:\n    " + lastAppliedKey + ": '" + encoded + "'\nspec:\n  config: " + encoded,
+		configuration + "---\ndata:\n  filebeat.yml: |\n    processors:\n      - target: %{[name]}\n",
+	} {
+		checkConversion(t, content, nil, 2)
+	}
 	checkConversion(t, configuration+"---\n"+configuration+"processors: {filter: }", []string{"filter"}, 4, "traces_span_metrics_calls_2")
 	checkConversion(t, "data:\n  relay: |\n    connectors:\n      spanmetrics: {histogram: {unit: h}}\n", nil, 0, "a.yaml:4: unit")
 	checkConversion(t, "data:\n  relay: |\n    connectors:\n      spanmetrics: [\n", nil, 0, "a.yaml:")
-	checkConversion(t, strings.Repeat("- 'connectors: {}'\n", maxEmbeddedCount+1), nil, 0, "more than 100 embedded")
+	checkConversion(t, strings.Repeat("- 'connectors: {spanmetrics: }'\n", maxEmbeddedCount+1), nil, 0, "more than 100 embedded")
 }

@@ -66,7 +66,8 @@ func (c *converter) addPolicyRule(policy namedPolicy, dropped []string) {
 	case policy.selectsAllTraces():
 		if ratio = cmp.Or(ratio, new(1.0)); len(dropped) > 0 {
 			policy.spanConditions = []string{"span:parentID = nil"}
-			c.addNotef(policy.line, Differs, "policy %q tests only root spans for the drop policies; "+
+			c.addNotef(policy.line, Differs, "policy %q tests only root spans for the drop policies, so a trace whose root span "+
+				"is missing or arrives after the hold has the cluster's ratio; "+
 				"to test all, delete its rule, and run `spanfold settings set --sample-ratio %v`", policy.name, *ratio)
 		}
 	case ratio == nil && slices.Contains(policy.spanConditions, errorCondition):

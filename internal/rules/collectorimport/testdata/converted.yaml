@@ -18,7 +18,7 @@
 # line 50: differs: the condition on "debug" also matches array elements, which the Collector ignores
 # line 53: differs: the condition on "customer tier" also matches array elements, and numbers that equal a decimal string, which the Collector ignores
 # line 56: not converted: policy "no-health": invert_match depends on all spans of a trace; the other rules also keep any traces that it excluded, unless a drop policy replaces it
-# line 59: differs: policy "baseline" tests only root spans for the drop policies; to test all, delete its rule, and run `spanfold settings set --sample-ratio 0.05`
+# line 59: differs: policy "baseline" tests only root spans for the drop policies, so a trace whose root span is missing or arrives after the hold has the cluster's ratio; to test all, delete its rule, and run `spanfold settings set --sample-ratio 0.05`
 # line 64: not converted: the upper bound 500, so the rule also keeps the traces above it
 # line 65: differs: policy "probes" leaves traces out of the sample, but an error, a keep rule, or another span's sample rule still stores them; applying it needs the admin scope
 # line 69: differs: the condition on "url.path" also matches array elements, and numbers that equal a decimal string, which the Collector ignores
