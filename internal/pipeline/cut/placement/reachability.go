@@ -18,6 +18,11 @@ const (
 	// A node is excluded only if it ends at least 1 of maxLinksPerExcludedLink broken links. Otherwise, as when two
 	// zones cannot reach each other, moving its work repairs nothing.
 	maxLinksPerExcludedLink = 4
+	// A link counts once it has been broken for minBrokenTimePerNode times the number of nodes. A large cluster nearly
+	// always has one that fails briefly, and each exclusion stops all evaluation while partitions load (journal/large-size.md).
+	minBrokenTimePerNode = 10 * time.Millisecond
+	// A link that no node has reported for maxReportGap has worked meanwhile.
+	maxReportGap = 5 * time.Second
 )
 
 // link holds two node IDs in ascending order.
@@ -31,14 +36,20 @@ type Reachability struct {
 	// answeringSince holds the coordinator uptime since which a node has been reachable.
 	answeringSince map[string]time.Duration
 	hasAnswered    map[string]bool
-	brokenAt       map[link]time.Duration
+	// failures holds the links that are reported as broken, and brokenAt the latest report of each that has counted.
+	failures map[link]linkFailure
+	brokenAt map[link]time.Duration
 }
+
+// linkFailure holds the coordinator uptimes of the first and the latest of consecutive reports.
+type linkFailure struct{ firstReportedAt, lastReportedAt time.Duration }
 
 // NewReachability returns a Reachability that knows no link.
 func NewReachability(environment *state.Environment, heartbeats polling.Heartbeats) *Reachability {
 	return &Reachability{
 		environment: environment, heartbeats: heartbeats,
-		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{}, brokenAt: map[link]time.Duration{},
+		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{},
+		failures: map[link]linkFailure{}, brokenAt: map[link]time.Duration{},
 	}
 }
 
@@ -55,10 +66,12 @@ func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll
 			healthyIDs[node.FormatTarget()] = node.ID
 		}
 	}
+	maps.DeleteFunc(reachability.failures, func(_ link, failure linkFailure) bool { return now-failure.lastReportedAt > maxReportGap })
+	minBrokenTime := (time.Duration(len(snapshot.Nodes)) * minBrokenTimePerNode).Truncate(state.Tick)
 	for _, id := range healthyIDs {
 		for _, target := range poll.LastReports[id].BrokenLinks {
 			if peerID, isHealthy := healthyIDs[target]; isHealthy {
-				reachability.brokenAt[link{min(id, peerID), max(id, peerID)}] = now
+				reachability.addReport(link{min(id, peerID), max(id, peerID)}, now, minBrokenTime)
 			}
 		}
 	}
@@ -66,6 +79,17 @@ func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll
 	var linkCount int
 	poll.ExcludedNode, linkCount = selectExcludedNode(snapshot, poll, reachability.brokenAt)
 	poll.ExcludesStreams = linkCount > 1
+}
+
+func (reachability *Reachability) addReport(reported link, now, minBrokenTime time.Duration) {
+	failure, exists := reachability.failures[reported]
+	if !exists {
+		failure.firstReportedAt = now
+	}
+	failure.lastReportedAt = now
+	if reachability.failures[reported] = failure; now-failure.firstReportedAt >= minBrokenTime {
+		reachability.brokenAt[reported] = now
+	}
 }
 
 func selectExcludedNode(snapshot *state.Snapshot, poll *polling.Result, links map[link]time.Duration) (id string, linkCount int) {

@@ -53,3 +53,29 @@ func TestCoordinatorResignsOnlyIfAnotherWorkerReachesMore(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeClusterExcludesWorkerOnlyForLastingBrokenLink(t *testing.T) {
+	snapshot := &state.Snapshot{Nodes: buildWorkers("worker")}
+	for index := range 3000 {
+		snapshot.Nodes = append(snapshot.Nodes, &state.Node{Process: state.Process{ID: fmt.Sprint("collector-", index)}})
+	}
+	reachability, now := NewReachability(&state.Environment{}, nil), time.Duration(0)
+	runTicks := func(duration time.Duration, brokenLinks ...string) (excludedNode string) {
+		for end := now + duration; now < end && excludedNode == ""; now += state.Tick {
+			poll := &polling.Result{EndUptime: now, LastReports: map[string]*state.Report{"worker": {BrokenLinks: brokenLinks}, "collector-0": {}}}
+			reachability.UpdateExclusion(snapshot, poll)
+			excludedNode = poll.ExcludedNode
+		}
+		return excludedNode
+	}
+	target := snapshot.Nodes[1].FormatTarget()
+	for range 3 {
+		runTicks(10 * time.Second)
+		if actual := runTicks(20*time.Second, target); actual != "" {
+			t.Fatalf("after a failure of 20 s the excluded node is %q, expected none", actual)
+		}
+	}
+	if actual := runTicks(15*time.Second, target); actual != "worker" {
+		t.Errorf("after a failure of 35 s the excluded node is %q, expected the worker", actual)
+	}
+}
