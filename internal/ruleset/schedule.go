@@ -147,6 +147,11 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy,
 			IsInterim: index < len(planned)-1, LowestSampleRatio: rules.FindLowestSampleRatio(set.ruleList),
 		}
+		for _, rule := range set.ruleList {
+			if rule.IsSample() && !rule.IsSuspended() {
+				added.LowestPositiveRatio = state.SelectLowerPositive(added.LowestPositiveRatio, *rule.SampleRatio)
+			}
+		}
 		describeJoins(&added, set.ruleList)
 		if index > 0 {
 			added.ChangesFrom = planned[0].from

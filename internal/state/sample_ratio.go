@@ -1,6 +1,9 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// maxSampleMinima bounds each list of minima, which every poll carries.
@@ -46,13 +49,14 @@ func (snapshot *Snapshot) FindLowestSampleRatio(lastCut int64) float64 {
 
 // BuildSuccessor returns the schedule that has activations, and is committed while lastCut is the latest cut.
 func (schedule Schedule) BuildSuccessor(activations []Activation, lastCut int64) Schedule {
-	minima := schedule.SampleMinima
+	minima, lowestPositive := schedule.SampleMinima, schedule.LowestPositiveRatio
 	for _, activation := range activations {
+		lowestPositive = SelectLowerPositive(lowestPositive, activation.LowestPositiveRatio)
 		if ratio := activation.LowestSampleRatio; ratio != nil && (len(minima) == 0 || *ratio < minima[len(minima)-1].Ratio) {
 			minima = AppendSampleMinimum(minima, SampleMinimum{LastCut: lastCut, Ratio: *ratio})
 		}
 	}
-	return Schedule{Activations: activations, SampleMinima: minima}
+	return Schedule{Activations: activations, SampleMinima: minima, LowestPositiveRatio: lowestPositive}
 }
 
 // FindLowestRuleRatio returns the lowest ratio of the sample rules that a collector may use from clusterTime on.
@@ -62,9 +66,35 @@ func (schedule Schedule) FindLowestRuleRatio(clusterTime int64) (lowest float64,
 		if ratio := activation.LowestSampleRatio; ratio != nil {
 			lowest, exists = min(lowest, *ratio), true
 		}
-		if activation.AppliedAt+activation.RolloutSeconds+ruleLoadSeconds < clusterTime {
+		if activation.isLoadedAt(clusterTime) {
 			break
 		}
 	}
 	return lowest, exists
+}
+
+// isLoadedAt reports whether no collector uses an earlier rule set from clusterTime on.
+func (activation Activation) isLoadedAt(clusterTime int64) bool {
+	return activation.AppliedAt+activation.RolloutSeconds+ruleLoadSeconds < clusterTime
+}
+
+// SelectLowerPositive returns the lower of two ratios, unless that is 0.
+func SelectLowerPositive(left, right float64) float64 {
+	return cmp.Or(min(left, right), max(left, right))
+}
+
+// FindLowestPositiveRatio bounds the ratios above 0 that a sample rule or a restored backup's cluster has given to a
+// trace from clusterTime on. It returns 0 if it knows of none.
+func (snapshot *Snapshot) FindLowestPositiveRatio(clusterTime int64) (lowest float64) {
+	for _, gap := range snapshot.Gaps {
+		if gap.LowestSampleRatio != nil && clusterTime < gap.End {
+			lowest = SelectLowerPositive(lowest, *gap.LowestSampleRatio)
+		}
+	}
+	for _, activation := range slices.Backward(snapshot.Schedule.Activations) {
+		if lowest = SelectLowerPositive(lowest, activation.LowestPositiveRatio); activation.isLoadedAt(clusterTime) {
+			return lowest
+		}
+	}
+	return SelectLowerPositive(lowest, snapshot.Schedule.LowestPositiveRatio)
 }

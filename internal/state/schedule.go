@@ -32,6 +32,8 @@ type Activation struct {
 	JoinInterval int64 `json:"join_interval,omitempty"`
 	// LowestSampleRatio is that of its evaluated sample rules, or nil without any.
 	LowestSampleRatio *float64 `json:"lowest_sample_ratio,omitempty"`
+	// LowestPositiveRatio ignores the rules with the ratio 0. It is 0 without any other.
+	LowestPositiveRatio float64 `json:"lowest_positive_ratio,omitempty"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
 	// Abandoned holds the windows of the set's rules that an operator has given up.
@@ -86,6 +88,8 @@ type Schedule struct {
 	Activations []Activation `json:"activations"`
 	// SampleMinima holds the applies whose sample rules have set a new lowest ratio, oldest first.
 	SampleMinima []SampleMinimum `json:"sample_minima,omitempty"`
+	// LowestPositiveRatio is the lowest of all activations, also of those that have left the schedule.
+	LowestPositiveRatio float64 `json:"lowest_positive_ratio,omitempty"`
 }
 
 // FindNewestNumber returns the number of the newest rule set, or 0 if there is none.

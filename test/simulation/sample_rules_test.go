@@ -316,6 +316,30 @@ func TestRawUsageAndPreviewOfPolicies(t *testing.T) {
 	})
 }
 
+// A rule with a low ratio can leave a group without any stored trace. Its margin must not be that of the cluster's ratio.
+func TestMarginCoversLowRuleRatio(t *testing.T) {
+	runWithPolicy(t, 1, func(settings *state.Settings) { settings.SampleRatio = 0.5 }, func(cluster *cluster) {
+		const traceCount = 200
+		cluster.failures = append(cluster.failures, cluster.applyPolicy(policyRules+", {sample: rare, ratio: 0.00001, expr: '{ span.customer > 30 }'}", false))
+		cluster.sleep(2 * time.Minute)
+		start := cluster.Now().Add(-time.Second)
+		var spans []testSpan
+		for index := range traceCount {
+			spans = append(spans, testSpan{traceID: pcommon.TraceID{1, byte(index)}, customer: otherCustomer, endTime: cluster.Now()})
+		}
+		cluster.sendUntilFinal(spans...)
+		for step := range 3 { // The last two steps run after the rule's deletion, and after its set has left the schedule.
+			cluster.sleep(3 * time.Minute)
+			var response api.MetricsResponse
+			failure := cluster.queryTempoRange(t, "metrics/query", "{} | count_over_time()", start, &response)
+			if len(response.Series) != 1 || response.Series[0].Margin == nil || math.Abs(response.Series[0].Value-traceCount) > *response.Series[0].Margin {
+				t.Errorf("step %d: the estimate is %s %s, expected a margin that covers %d", step, state.Encode(response.Series), failure, traceCount)
+			}
+			cluster.failures = append(cluster.failures, cluster.applyPolicy(fmt.Sprintf("{keep: other, expr: '{ span.customer = %d }'}", step), false))
+		}
+	})
+}
+
 func TestOnlyAdminLowersSampleRatio(t *testing.T) {
 	runWithPolicy(t, 1, func(settings *state.Settings) { settings.SampleRatio = 0.25 }, func(cluster *cluster) {
 		checkStatus := func(subject string, err error, expected int) {

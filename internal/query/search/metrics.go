@@ -144,8 +144,8 @@ func (run *metricsRun) findSampleRatio(pipeline traceql.Pipeline) float64 {
 	if change.SampleRatioSince >= run.times.Start {
 		ratio = change.Lowest.SampleRatio
 	}
-	if ruleRatio, _ := run.snapshot.Schedule.FindLowestRuleRatio(run.times.Start); ruleRatio > 0 {
-		ratio = min(ratio, ruleRatio)
+	if lowest := run.snapshot.FindLowestPositiveRatio(run.times.Start); lowest > 0 {
+		ratio = min(ratio, lowest)
 	}
 	return min(ratio, math.Nextafter(1, 0))
 }
