@@ -17,4 +17,5 @@ A deadline in the request was rejected: a combiner can pause after checking it.
 |---|---|
 | A relay with broken links made both replicas of a stream unreachable. A witness reached them, so the coordinator resigned, in 4 of 4 seeds | A relayed collector is no suspect. `TestCoordinatorRemainsAfterRelayLosesItsCollectors` |
 | A worker that the polls name as slow still relayed them | It does not. `TestSlowWorkerIsNoRelay` |
+| On real processes, a collector stayed registered after SIGTERM, because the meta node that it called was stopping too | A prompt failure is repeated twice. `TestStoppedCollectorDeregistersAfterFailedCommit` |
 | No random fault ran with relays | `TestPromisesHoldWithRelayedPolls` |

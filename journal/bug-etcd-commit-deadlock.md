@@ -23,7 +23,7 @@ etcd itself takes that lock exclusively only in the goroutine that applies trans
 
 All three callers of `KV().Commit` now commit the backend, which waits for a running transaction through another lock. `TestDatabaseCommitsDuringProgressNotificationsAndTransactions` hung in 4 of 4 runs before, and passes in 3 s.
 
-A member that applies no committed entry for 60 s now restarts its process. Only that decision is tested, not a deadlocked member.
+A member that applies no committed entry for 60 s now restarts its process. The tests cover only that decision. In one run of a build that blocked the backend, the member restarted after 60 s, and rejoined in 0.3 s.
 
 **Open:** the backend can be replaced by a snapshot between the two calls of a commit, which would end the process; that was not seen.
 
