@@ -4,12 +4,12 @@
 
 **Cause.** A collector sent a standby's registration to its combiner, and repeated it directly after a timeout. Its only guard, besides the two incarnations, is that the stream's key is absent.
 That holds again once the stream is consumed. A paused combiner still had the first request, and committed it on resuming: the stream was listed again from position 0.
-In 12 simulated seeds, sealing stopped for the remaining 5 minutes in 6, and the other 6 kept a stream or files. A registration with an unknown result had been harmless before, because its ID never got a record.
+The combiner resumed at the moment of the deletion. In 12 simulated seeds, sealing then stopped for the remaining 5 minutes in 6, and the other 6 kept a stream or files. A registration with an unknown result had been harmless before, because its ID never got a record.
 
 **Fix.** The direct registration has a new ID, so a delayed one again lists only an empty stream. Closes are still repeated, because they compare a revision.
 A deadline in the request was rejected: a combiner can pause after checking it.
 
-**Test.** `TestResumedCombinerRestoresNoDeletedStream` in `test/simulation`.
+**Test.** `TestResumedCombinerRestoresNoDeletedStream` in `test/simulation`. With a later resumption the record returned too, but no promise failed. One such run on real processes showed no harm either.
 
 ## Found with it
 
