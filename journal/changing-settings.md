@@ -4,9 +4,9 @@
 |---|---|
 | The sample ratio, lateness and hold change under load and faults, with exact results | Met in the simulator, and without load with real processes |
 | No change leaves a trace silently partial | Met in the simulator, also across a restore |
-| A restore into other settings | Met for the ratio, hold and lateness. The window, partitions and trace memory must still be equal |
+| A restore into other settings | Met for the ratio, hold and lateness. The window and trace memory must still be equal, and [the partitions no longer](splitting.md) |
 | Exports and raw budgets change without a restart | Met |
-| Status says when to add workers or partitions | Built. Its thresholds were not tried at full size, and partitions cannot be added yet |
+| Status says when to add workers or partitions | Built. Its thresholds were not tried at full size |
 | The ratio in trace blocks, for ad hoc metrics | Not built here. See [sample rules](sample-rules.md#the-ratio-in-the-blocks) |
 
 ## Where a change takes effect

@@ -4,6 +4,7 @@
 |---|---|
 | A split under load, with exact results through a crash at any point | Met in the simulator: a crash of the coordinator, a parent or a child in each state, and random faults |
 | Every window settles within 30 s during a split | Met in the simulator |
+| Real processes at 500 spans/s: 3 workers and 6 partitions become 12 and 24, the ratio and hold change, all nodes are upgraded, 6 workers leave, with a crash in each step | Met in 3 runs of 160 to 180 s: no violation, no failed request of a client without retries, and the slowest window settled after 13.2 to 15.5 s |
 | Data from before one or two splits works everywhere | Met in the simulator |
 | A restore into another partition count | Met |
 | Merge's partitions grow too | Not built. Status warns when they are the limit |
@@ -24,6 +25,14 @@ The paper design had outputs drain, and then one transaction replace all cursors
 | New indexes for all children, never reused | Every cursor and object of a parent needs a new owner, and `slice[partition]` a lookup |
 | The parent expires the inherited log for its children | It cannot know that a trace has continued in a child, so it would record that as folded, and make a complete trace `folded_earlier` |
 | Each child copies the log | The fork would take as long as the copy |
+
+## A defect that random faults missed
+
+The first run with real processes ended with a window whose audit lacked 116 spans. A snapshot took a slice of cursors of full length for a complete one. When the last parent forked while another was down,
+that one's child had a zero cursor in place of a derived one, and served without its inherited log. In the simulator that also loses kept spans.
+
+The crash test had killed only the last parent, and a fault at a random time rarely meets the milliseconds between two forks. `TestPromisesHoldUnderFaultsAmongTheForks` stalls one worker's commits and injects faults
+just then. It finds that defect in 7 of 12 seeds, and passed 80 seeds without it.
 
 ## Merge
 

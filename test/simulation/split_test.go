@@ -186,6 +186,35 @@ func TestSplitOutlastsACrashInEachState(t *testing.T) {
 	}
 }
 
+// The forks take milliseconds, so a fault at a random time would rarely meet them. A stalled worker prolongs them.
+func TestPromisesHoldUnderFaultsAmongTheForks(t *testing.T) {
+	kinds := slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool { return kind.isExclusive })
+	runSeedRange(t, max(*seedCount/8, 1), func(cluster *cluster) {
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+		cluster.startTraffic(trafficDuration)
+		for range 2 {
+			cluster.sleep(cluster.DrawDuration(trafficDuration / 2))
+			count := cluster.requestSplit(2)
+			for deadline := cluster.Now().Add(time.Minute); cluster.readSnapshot().Settings.PartitionCount < count && cluster.Now().Before(deadline); {
+				cluster.sleep(time.Millisecond)
+			}
+			stalled := drawElement(cluster, cluster.listMachines(state.RoleWorker)...)
+			stalled.slowStep = state.KindDecide
+			for range 1 + cluster.Random.IntN(3) {
+				kind := drawElement(cluster, kinds...)
+				cluster.startActivity(cluster.DrawDuration(drawElement(cluster, 5*time.Millisecond, 3*time.Second)), func() {
+					cluster.injectFault(kind, func() { cluster.sleep(cluster.DrawDuration(15 * time.Second)) })
+				})
+			}
+			cluster.sleep(cluster.DrawDuration(15 * time.Second))
+			stalled.slowStep = ""
+			cluster.waitUntil(recoveryTimeout, cluster.checkNoChangeIsPending)
+		}
+		cluster.checkPromises()
+	})
+}
+
 // The traces of each group are in another place at the splits: the hold, the log, the archive or the folded index.
 func TestTracesContinueAcrossTwoSplits(t *testing.T) {
 	for name, pause := range map[string]time.Duration{"at once": 0, "after expiry": 6 * time.Minute} {
