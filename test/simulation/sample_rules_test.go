@@ -137,9 +137,7 @@ func (cluster *cluster) sendToRunningCollector(spans []testSpan) {
 
 // The spans of a release without a stream have open sample decisions, and are stored singly.
 func TestEstimateCountsSpansReleasedWithoutStream(t *testing.T) {
-	sampleHalf := func(settings *state.Settings) {
-		settings.SampleRatio, settings.TraceMemory, settings.Lateness = 0.5, 15*time.Minute, 2*time.Minute
-	}
+	sampleHalf := func(settings *state.Settings) { settings.SampleRatio, settings.TraceMemory = 0.5, 15*time.Minute }
 	runWithPolicy(t, 2, sampleHalf, func(cluster *cluster) {
 		const traceCount = 400
 		for range 4 {
@@ -159,6 +157,7 @@ func TestEstimateCountsSpansReleasedWithoutStream(t *testing.T) {
 			cluster.startNode(target)
 		}
 		cluster.checkPromises()
+		cluster.sleep(2 * time.Minute) // The window seals before the stall ends, during which a query gets status 503.
 		for index, expected := range []float64{traceCount, traceCount, 0} {
 			var response api.MetricsResponse
 			query := fmt.Sprintf("{ span.customer = %d } | count_over_time()", spans[index].customer)
@@ -172,9 +171,7 @@ func TestEstimateCountsSpansReleasedWithoutStream(t *testing.T) {
 
 // A release without a stream stores every span. That must not fix a decision which the stream's spans change.
 func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
-	// The client also retries at the stopped collectors, which can take longer than a short lateness.
-	admitRetries := func(settings *state.Settings) { sampleAll(settings); settings.Lateness = 2 * time.Minute }
-	runWithPolicy(t, 2, admitRetries, func(cluster *cluster) {
+	runWithPolicy(t, 2, sampleAll, func(cluster *cluster) {
 		for range 4 {
 			cluster.addMachine(state.RoleCollector)
 		}

@@ -100,7 +100,7 @@ func (run *metricsRun) selectRange(grid tracemetrics.Grid) (err error) {
 	firstTime, storedTime := run.findExpiry(run.snapshot).expiredBefore, run.snapshot.FindWatermark(state.KindStore).CoveredTime
 	run.Grid = grid.Clip(firstTime*1000, storedTime*1000)
 	addText(&run.Notes, run.Grid.StartMillis > grid.StartMillis, "the result begins at %s, because earlier traces have expired", formatTime(firstTime))
-	addText(&run.Notes, storedTime*1000 < grid.EndMillis, "the result ends at %s, because later spans are not stored yet", formatTime(run.Grid.EndMillis/1000))
+	addText(&run.Notes, storedTime*1000 < grid.EndMillis, "the result ends at %s, because later spans are not stored yet", formatTime(storedTime))
 	if run.times = (TimeRange{Start: run.Grid.StartMillis / 1000, End: run.Grid.EndMillis / 1000}); run.times.Start == run.times.End {
 		return nil
 	}
