@@ -3,7 +3,7 @@
 Found by an independent tester (a model), after the author had noted that such an estimate is low.
 
 After 5 minutes without a stream, every span is stored. While a sample rule is below the cluster's ratio, a sampled trace may still be unsampled by a span in that stream, so its spans were stored
-singly, with the weight 0. With one rule of the ratio 0, that applied to every healthy trace that no rule matched. Once the stream had returned, the response was no longer partial, and counted 0 ± 4 of 400 spans.
+singly, with the weight 0. With one rule of the ratio 0, that applied to every healthy trace that no rule matched. Once the stream had returned, the response was no longer partial, and counted 0 ± 4 of 400 spans in the simulator, and none of 3,020 on real processes.
 
 | Option | Why not |
 |---|---|
