@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
+	"os/signal"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/query"
@@ -27,8 +29,12 @@ func (process *process) delayCancellation(ctx context.Context) (context.Context,
 	return delayed, func() { stop(); cancel() }
 }
 
-// waitForRestartLock returns when this node may stop, or after --restart-lock-timeout. All roles run meanwhile.
+// waitForRestartLock returns when this node may stop, after --restart-lock-timeout, or on SIGINT. All roles run meanwhile.
 func (process *process) waitForRestartLock(ctx context.Context, queries *query.Service) {
+	// A second SIGTERM has no effect, because a supervisor may repeat it.
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer signal.Stop(interrupts)
 	startTime, loggedReason := time.Now(), ""
 	for readTime := startTime; process.config.RestartLockTimeout > 0 && ctx.Err() == nil; time.Sleep(restartLockInterval) {
 		err := queries.AcquireRestartLock()
@@ -38,7 +44,7 @@ func (process *process) waitForRestartLock(ctx context.Context, queries *query.S
 		if !errors.Is(err, query.ErrRestartLockUnreadable) {
 			readTime = time.Now()
 		}
-		if time.Since(startTime) >= process.config.RestartLockTimeout || time.Since(readTime) >= unreadableLockTimeout {
+		if len(interrupts) > 0 || time.Since(startTime) >= process.config.RestartLockTimeout || time.Since(readTime) >= unreadableLockTimeout {
 			process.logger.Warn("stopping without the restart lock", "reason", err)
 			return
 		}

@@ -40,8 +40,11 @@ func (view restartView) checkReadiness() error {
 	return view.checkRejoined(view.self)
 }
 
-// hasLeft reports whether a node has stopped after a drain, and only awaits its removal.
-func (view restartView) hasLeft(id string) bool { return view.IsDraining(id) && !view.IsReachable(id) }
+// hasLeft reports whether a node has stopped, its drain has ended, and it only awaits its removal.
+func (view restartView) hasLeft(id string) bool {
+	objectCounts := getHeldObjectCounts(view.Snapshot, view.reports)
+	return view.IsDraining(id) && !view.IsReachable(id) && objectCounts != nil && len(describeDependents(view.Snapshot, id, objectCounts[id])) == 0
+}
 
 // checkStopIsSafe fails if this node may have the only available copy of an object, or be needed for the quorum.
 func (view restartView) checkStopIsSafe(lock state.RestartLock) error {

@@ -47,6 +47,22 @@ func TestStopWaitsForOtherNodes(t *testing.T) {
 	}
 }
 
+func TestStopWaitsForStoppedNodeUntilItsDrainHasEnded(t *testing.T) {
+	for name, test := range map[string]struct {
+		objectCounts map[string]int
+		expectsError bool
+	}{"no audit": {nil, true}, "remaining objects": {map[string]int{"c": 7}, true}, "drained": {map[string]int{"a": 7}, false}} {
+		view := newRestartView()
+		view.Draining, view.Coordinator.Unreachable, view.Coordinator.Leader = []string{"c"}, []string{"c"}, view.Nodes[1].Process
+		view.reports["b"].HeldObjectCounts = test.objectCounts
+		for _, holder := range []state.Process{{}, view.Nodes[2].Process} {
+			if err := view.checkStopIsSafe(state.RestartLock{Holder: holder}); (err != nil) != test.expectsError {
+				t.Errorf("%s: with holder=%q the error is %v, expected an error: %t", name, holder.ID, err, test.expectsError)
+			}
+		}
+	}
+}
+
 func TestClusterIsStoppingOnlyIfAllRunningProcessesRequestedTheLock(t *testing.T) {
 	view := newRestartView()
 	lock := state.RestartLock{Requesters: []state.Process{view.Nodes[0].Process, view.Nodes[1].Process, {ID: "c", Incarnation: 1}}}

@@ -174,6 +174,24 @@ func checkReleasedValues(release release) {
 	}
 }
 
+// checkFullStop follows the changelog's procedure for the upgrade from release 0.4.0.
+func checkFullStop(release release) {
+	values := filepath.Join(release.t.TempDir(), "values.yaml")
+	requireNoError(release.t, os.WriteFile(values, []byte("{groups: {worker: {replicas: 2}}, extraArgs: [--max-in-flight-bytes, 268435456]}"), 0o600))
+	requireNoError(release.t, release.runHelm("testdata/chart-0.4.0.tgz", "--set=image=first", "--values="+values))
+	release.scaleGroup("core", 0)
+	release.scaleGroup("worker", 0)
+	release.upgradeChart("--set=image=second", "--values="+values)
+	release.checkGroup("worker", "second", 2)
+	container := release.checkGroup("core", "second", 3).Spec.Template.Spec.Containers[0]
+	if actual := container.Args[len(container.Args)-1]; actual != "268435456" {
+		release.t.Errorf("the last argument is %q, expected 268435456", actual)
+	}
+	if actual := container.LivenessProbe.GracePeriodSeconds; actual != 120 {
+		release.t.Errorf("the liveness probe's grace period is %d s, expected 120 s without the restart lock's timeout", actual)
+	}
+}
+
 func checkInvalidValues(release release) {
 	for value, expected := range map[string]string{
 		"replicaCount=3": "'replicaCount' not allowed", "groups.worker.replica=3": "'replica' not allowed", "groups.ingester.replicas=1": "'ingester' not allowed",
@@ -191,6 +209,7 @@ func TestChartAgainstAPIServer(t *testing.T) {
 	server := startAPIServer(t)
 	for namespace, checkRelease := range map[string]func(release){
 		"scaling": checkScaling, "optional-values": checkOptionalValues, "released-values": checkReleasedValues, "invalid-values": checkInvalidValues,
+		"full-stop": checkFullStop,
 	} {
 		t.Run(namespace, func(t *testing.T) {
 			body := fmt.Sprintf(`{"metadata": {"name": %q, "labels": {"pod-security.kubernetes.io/warn": "restricted"}}}`, namespace)

@@ -29,7 +29,8 @@ var (
 )
 
 type probe struct {
-	HTTPGet struct{ Scheme, Port, Path string } `yaml:"httpGet"`
+	HTTPGet            struct{ Scheme, Port, Path string } `yaml:"httpGet"`
+	GracePeriodSeconds int                                 `yaml:"terminationGracePeriodSeconds"`
 }
 
 type statefulSet struct {

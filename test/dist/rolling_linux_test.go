@@ -168,6 +168,21 @@ func TestReadinessOrdersRestartsOfOneGroup(t *testing.T) {
 	rollout.restartGroups(t, "core")
 }
 
+func TestInterruptEndsWaitForRestartLock(t *testing.T) {
+	t.Parallel()
+	cluster := startPods(t)
+	stopped, waiting := cluster.pods[2], cluster.pods[1]
+	requireNoError(t, errors.Join(stopped.command.Process.Signal(syscall.SIGTERM), stopped.waitForExit()))
+	requireNoError(t, waiting.command.Process.Signal(syscall.SIGTERM))
+	// Only a signal during the wait ends it, and the start of the wait is asynchronous.
+	go func() {
+		for waiting.command.Process.Signal(syscall.SIGINT) == nil {
+			time.Sleep(10 * time.Second)
+		}
+	}()
+	requireNoError(t, waiting.waitForExit())
+}
+
 func TestRestartLockOrdersRestartsOfSeveralGroups(t *testing.T) {
 	t.Parallel()
 	rollout := startRollout(t, "--set=groups.worker.replicas=2,groups.collector.replicas=1")

@@ -114,7 +114,8 @@ spec:
             - --restart-lock-timeout={{ $lockSeconds }}s
             {{- end }}
             {{- range concat (default list $.Values.extraArgs) (default list $group.extraArgs) }}
-            - {{ quote . }}
+            {{- /* Helm reads numbers as floats, which quote would write with an exponent. */}}
+            - {{ kindIs "string" . | ternary . (toJson .) | quote }}
             {{- end }}
           env:
             - name: POD_NAME
@@ -130,6 +131,8 @@ spec:
             httpGet: {scheme: HTTPS, port: 9485, path: /healthz}
             timeoutSeconds: 5
             failureThreshold: 6
+            # With the pod's grace period, a hung worker would be killed only after restartLockTimeoutSeconds.
+            terminationGracePeriodSeconds: 120
           readinessProbe:
             # A core pod stays in the OTLP service without a metadata quorum, because it still accepts spans.
             # One that refuses spans leaves the API service too, so keep_api keeps it if no other pod would be left.

@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
+
+const renewalRetryInterval = time.Minute
 
 // checkedProvider returns failure instead of anonymous credentials, and instead of an error, which may quote a line of the file.
 type checkedProvider struct {
@@ -25,17 +28,26 @@ func (provider checkedProvider) RetrieveWithCredContext(credentialContext *crede
 }
 
 // roleProvider gets temporary credentials, which the library renews before they expire.
-type roleProvider struct{ *credentials.IAM }
+type roleProvider struct {
+	*credentials.IAM
+	// latest stays in use after a failed renewal, until it expires. The library's mutex guards it.
+	latest credentials.Value
+}
 
-func (provider roleProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+func (provider *roleProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
 	value, err := provider.IAM.RetrieveWithCredContext(credentialContext)
 	if err == nil && (value.AccessKeyID == "" || value.SecretAccessKey == "") {
 		provider.Expiry, err = credentials.Expiry{}, errors.New("the provider's response has no keys")
 	}
-	if err != nil {
+	switch remaining := time.Until(provider.latest.Expiration); {
+	case err == nil:
+		provider.latest = value
+	case remaining > 0:
+		provider.SetExpiration(time.Now().Add(min(remaining, renewalRetryInterval)), 0)
+	default:
 		return credentials.Value{}, fmt.Errorf("--s3-credential-chain: %w", err)
 	}
-	return value, nil
+	return provider.latest, nil
 }
 
 // openRoleCredentials selects a provider by the environment variables of AWS's SDKs, and sends no request.
@@ -52,7 +64,7 @@ func openRoleCredentials(transport *http.Transport) (*credentials.Credentials, e
 	default:
 		transport.Proxy, provider.Endpoint = nil, strings.TrimSuffix(os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), "/")
 	}
-	return credentials.New(roleProvider{provider}), nil
+	return credentials.New(&roleProvider{IAM: provider}), nil
 }
 
 // openCredentials uses exactly one source. Keys in a file have no expiration time, so the library reads the file

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -75,9 +76,11 @@ func startProviderMock(t *testing.T, provider string) *providerMock {
 }
 
 func (mock *providerMock) openBucket(usesChain bool) (*Bucket, error) {
-	return Config{URL: mock.URL + "/traces", Region: "test", CredentialChain: usesChain}.OpenWithDialer(func() (net.Conn, error) {
-		return net.Dial("tcp", mock.Listener.Addr().String())
-	})
+	return Config{URL: mock.URL + "/traces", Region: "test", CredentialChain: usesChain}.OpenWithDialer(mock.dialListener)
+}
+
+func (mock *providerMock) dialListener() (net.Conn, error) {
+	return net.Dial("tcp", mock.Listener.Addr().String())
 }
 
 func (mock *providerMock) checkSessionToken(t *testing.T, bucket *Bucket, expected string) {
@@ -108,6 +111,25 @@ func TestCredentialChainRenewsCredentialsOfEachProvider(t *testing.T) {
 			mock.checkSessionToken(t, bucket, provider+"-2")
 			mock.checkSessionToken(t, bucket, provider+"-2")
 		})
+	}
+}
+
+func TestFailedRenewalKeepsUnexpiredCredentials(t *testing.T) {
+	for _, provider := range []string{"web", "container", "instance"} {
+		for _, lifetimeSeconds := range []int64{3600, -1} {
+			mock := startProviderMock(t, provider)
+			mock.lifetimeSeconds.Store(lifetimeSeconds)
+			source, err := openRoleCredentials(&http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return mock.dialListener() }})
+			otlptest.CheckNoError(t, err)
+			expected, err := source.GetWithContext(nil)
+			otlptest.CheckNoError(t, err)
+			mock.isFailing.Store(true)
+			source.Expire() // The library does this after 80% of the lifetime.
+			if actual, err := source.GetWithContext(nil); (err == nil && actual == expected) != (lifetimeSeconds > 0) {
+				t.Errorf("provider=%s, lifetimeSeconds=%d: the token is %q with error %v, expected %q only until it expires",
+					provider, lifetimeSeconds, actual.SessionToken, err, expected.SessionToken)
+			}
+		}
 	}
 }
 
