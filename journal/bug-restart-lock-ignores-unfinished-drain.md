@@ -1,6 +1,7 @@
 # The restart lock ignored an unfinished drain
 
 - **Met:** exact results and complete error traces in eight runs of five workers with 100 spans/s: a rollout of two groups, crashes of the lock's holder and of a waiter, three drains, no quorum, repeated signals, and stops of all nodes.
+- **Missed:** the holders of an object that has lost both copies never rejoin. It is a known issue, because their reports do not distinguish that from a copy that can still be restored.
 - **Not measured:** any pod or kubelet, and high load.
 
 An independent tester (a model) stopped a worker, started its drain, and sent SIGTERM to another worker. That one stopped within a second, with 16 objects left on the first.

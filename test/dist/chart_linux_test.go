@@ -24,9 +24,7 @@ func checkProbesDuringBackpressure(t *testing.T, cluster *podCluster) {
 			cluster.waitForStatusCode(t, http.StatusServiceUnavailable, pod.readinessURL)
 		}
 	}
-	for _, pod := range cluster.pods {
-		cluster.waitForStatusCode(t, http.StatusOK, pod.readinessURL)
-	}
+	cluster.waitForAllProbes(t)
 }
 
 func TestCorePodsFormCluster(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -132,10 +133,18 @@ func startPods(t *testing.T, helmArguments ...string) *podCluster {
 		pod.apiURL, pod.otlpURL = localizeText("https://0.0.0.0:9480"), localizeText("https://0.0.0.0:4318")
 		requireNoError(t, cluster.startPod(t, pod))
 	}
-	for _, pod := range cluster.pods {
-		cluster.waitForStatusCode(t, http.StatusOK, pod.livenessURL, pod.readinessURL)
-	}
+	cluster.waitForAllProbes(t)
 	return cluster
+}
+
+// waitForAllProbes returns once the probes of all pods succeed in the same attempt.
+func (cluster *podCluster) waitForAllProbes(t *testing.T) {
+	t.Helper()
+	var urls []string
+	for _, pod := range cluster.pods {
+		urls = append(urls, pod.livenessURL, pod.readinessURL)
+	}
+	cluster.waitForStatusCode(t, http.StatusOK, urls...)
 }
 
 func (cluster *podCluster) startPod(t *testing.T, pod *pod) error {
@@ -177,7 +186,10 @@ func (cluster *podCluster) checkStatusCode(url string, expected int) error {
 
 func (cluster *podCluster) waitForStatusCode(t *testing.T, expected int, urls ...string) {
 	t.Helper()
-	for _, url := range urls {
-		waitUntil(t, func() error { return cluster.checkStatusCode(url, expected) })
-	}
+	waitUntil(t, func() (err error) {
+		for _, url := range urls {
+			err = errors.Join(err, cluster.checkStatusCode(url, expected))
+		}
+		return err
+	})
 }
