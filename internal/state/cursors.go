@@ -52,6 +52,8 @@ type StoreCursor struct {
 	FirstDeferredWindow int64 `json:"first_deferred,omitempty"`
 	// PartialOutput is zero unless a block has some of the kept spans of the first unconsumed output.
 	PartialOutput PartialOutput `json:"partial_output,omitzero"`
+	// ForkCut, unless 0, is the last cut with spans of the partition's traces that an ancestor may store.
+	ForkCut int64 `json:"fork_cut,omitempty"`
 }
 
 // PartialOutput is a position in one partition's kept spans of the output that was committed at Revision.

@@ -34,8 +34,8 @@ func (cursor DecideCursor) BuildChild(parent int, lastRevision meta.Revision, sp
 }
 
 // BuildChild returns the cursor of a child. The parent stores all of each output from before the split.
-func (cursor StoreCursor) BuildChild() StoreCursor {
-	cursor.Counts, cursor.FirstDeferredWindow, cursor.PartialOutput = nil, NoWindow, PartialOutput{}
+func (cursor StoreCursor) BuildChild(forkCut int64) StoreCursor {
+	cursor.Counts, cursor.FirstDeferredWindow, cursor.PartialOutput, cursor.ForkCut = nil, NoWindow, PartialOutput{}, forkCut
 	return cursor
 }
 
@@ -102,7 +102,7 @@ func (snapshot *Snapshot) completeCursors() {
 			cursors.Decide[partition] = snapshot.deriveDecideCursor(layout, partition)
 		}
 		if isAbsent(KindStore) {
-			cursors.Store[partition] = cursors.Store[partition%parentCount].BuildChild()
+			cursors.Store[partition] = cursors.Store[partition%parentCount].BuildChild(0)
 		}
 		if isAbsent(KindCompact) {
 			cursors.Compact[partition] = cursors.Compact[partition%parentCount].BuildChild()
@@ -128,7 +128,11 @@ func (snapshot *Snapshot) FindStoredWatermark(partitions []int) Watermark {
 // FindStoredCut returns a cut whose kept spans of a partition's traces are all in blocks. Those from before a split
 // go to an ancestor's.
 func (snapshot *Snapshot) FindStoredCut(partition int) int64 {
-	return snapshot.FindStoredWatermark(snapshot.Settings.GetLayout().ListLineage(partition)).Cut
+	own, lineageCut := &snapshot.Cursors.Store[partition], snapshot.FindStoredWatermark(snapshot.Settings.GetLayout().ListLineage(partition)).Cut
+	if own.ForkCut != 0 && lineageCut >= own.ForkCut {
+		return own.Cut
+	}
+	return lineageCut
 }
 
 // ListLogs returns the log objects that a cursor of partition describes, in commit order. The snapshot must list those

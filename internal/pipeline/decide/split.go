@@ -38,7 +38,7 @@ func (partition *Partition) commitFork(loaded *memory, snapshot *state.Snapshot)
 		decided := pending.cursor.BuildChild(parent, partition.cursor.Revision, layout.CountSplits())
 		decided.Counts = childCounts
 		pending.attempt.Put(state.KindDecide.FormatName(child).Key(), decided)
-		pending.attempt.Put(state.KindStore.FormatName(child).Key(), cursors.Store[parent].BuildChild())
+		pending.attempt.Put(state.KindStore.FormatName(child).Key(), cursors.Store[parent].BuildChild(snapshot.Coordinator.Latest.Cut))
 		pending.attempt.Put(state.KindCompact.FormatName(child).Key(), cursors.Compact[parent].BuildChild())
 		if cursors.Exports[state.KindForward][parent].Revision != 0 { // A cursor that is created later skips the first blocks.
 			pending.attempt.Put(state.KindForward.FormatName(child).Key(), state.ExportCursor{Export: state.ExportPosition{Sequence: 1}})
