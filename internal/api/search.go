@@ -53,6 +53,8 @@ type SearchSpan struct {
 type KeyValue struct {
 	Key   string   `json:"key"`
 	Value AnyValue `json:"value"`
+	// IsMissing is an extension for the labels of a MetricsSeries. It distinguishes a missing value from the text "nil".
+	IsMissing bool `json:"missing,omitempty"`
 }
 
 // AnyValue has one field that is not nil.

@@ -31,8 +31,12 @@ func formatEstimate(value api.MetricsValue, accuracy string) string {
 func formatSeriesLabels(labels []api.KeyValue) string {
 	var texts []string
 	for _, label := range labels {
+		text := label.Value.FormatText()
+		if text == tracemetrics.MissingText && !label.IsMissing {
+			text = strconv.Quote(text)
+		}
 		if label.Key != tracemetrics.NameLabel {
-			texts = append(texts, label.Key+"="+label.Value.FormatText())
+			texts = append(texts, label.Key+"="+text)
 		}
 	}
 	return "{" + strings.Join(texts, ", ") + "}"

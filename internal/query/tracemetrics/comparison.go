@@ -190,7 +190,7 @@ func (builder *seriesBuilder) addComparison() (isComplete bool, err error) {
 			return false, err
 		}
 		if (hasOmitted || len(values) > builder.aggregation.Comparison.TopCount) && !isMarked[attribute] {
-			labels := []Label{{Key: errorLabel, Text: tooManyValues}, {Key: attribute, Text: MissingText}}
+			labels := []Label{{Key: errorLabel, Text: tooManyValues}, newTextLabel(attribute, "")}
 			isMarked[attribute] = true
 			builder.series = append(builder.series, Series{Labels: labels, Points: slices.Repeat([]Point{absentPoint}, builder.grid.CountSteps())})
 		}
@@ -200,7 +200,7 @@ func (builder *seriesBuilder) addComparison() (isComplete bool, err error) {
 
 // addAttribute adds the total of one side and attribute, and its most frequent values.
 func (builder *seriesBuilder) addAttribute(side, attribute string, values []comparedValue, hasOmitted bool) error {
-	if err := builder.addValues([]Label{{Key: typeLabel, Text: side + totalSuffix}, {Key: attribute, Text: MissingText}}, values, true); err != nil {
+	if err := builder.addValues([]Label{{Key: typeLabel, Text: side + totalSuffix}, newTextLabel(attribute, "")}, values, true); err != nil {
 		return err
 	}
 	values = slices.DeleteFunc(slices.Clone(values), func(value comparedValue) bool { return value.isOmitted })

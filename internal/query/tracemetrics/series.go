@@ -38,6 +38,8 @@ type Label struct {
 	Key, Text string
 	Number    float64
 	IsNumber  bool
+	// IsMissing distinguishes a missing value from one that equals MissingText.
+	IsMissing bool
 }
 
 // Point is absent if Value is NaN. The true value is within Margin of it in 95% of the cases. Margin is NaN if unknown.
@@ -101,6 +103,10 @@ func compareLabels(left, right Label) int {
 	return cmp.Or(cmp.Compare(left.Key, right.Key), cmp.Compare(left.Number, right.Number), cmp.Compare(left.Text, right.Text))
 }
 
+func newTextLabel(key, text string) Label {
+	return Label{Key: key, Text: cmp.Or(text, MissingText), IsMissing: text == ""}
+}
+
 func newNumberLabel(key string, number float64) Label {
 	return Label{Key: key, Text: strconv.FormatFloat(number, 'g', -1, 64), Number: number, IsNumber: true}
 }
@@ -140,7 +146,7 @@ func (builder *seriesBuilder) findSeries(group Group, bucket int) ([]Series, err
 		builder.firstSeries[key] = len(builder.series)
 		var labels, lastLabels []Label
 		for index, text := range match.DecodeGroupKey([]byte(builder.groupKeys[group])) {
-			labels = append(labels, Label{Key: query.GroupBy[index].Key, Text: cmp.Or(text, MissingText)})
+			labels = append(labels, newTextLabel(query.GroupBy[index].Key, text))
 		}
 		for _, quantile := range query.Quantiles {
 			number, _ := quantile.Value.Float64()

@@ -135,7 +135,7 @@ func (formatter *seriesFormatter) formatSeries(series []tracemetrics.Series, exe
 			if label.IsNumber && isFinite(label.Number) {
 				value = api.AnyValue{Double: &label.Number}
 			}
-			target.Labels = append(target.Labels, api.KeyValue{Key: label.Key, Value: value})
+			target.Labels = append(target.Labels, api.KeyValue{Key: label.Key, Value: value, IsMissing: label.IsMissing})
 		}
 		target.Samples = formatter.formatSamples(source.Points)
 		if sampleCount += len(target.Samples); sampleCount > maxSampleCount {

@@ -210,7 +210,7 @@ interface SearchResponse {
 }
 
 interface MetricsResponse {
-  series?: { labels: Required<KeyValue>[]; value?: number; margin?: number }[];
+  series?: { labels: (Required<KeyValue> & { missing?: boolean })[]; value?: number; margin?: number }[];
   metrics: ScanMetrics;
   accuracy: string;
   status?: string;

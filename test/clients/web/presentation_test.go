@@ -134,6 +134,8 @@ func TestPagePresentsResponses(t *testing.T) {
 		"deepest error": checkDeepestError, "partial search": checkPartialSearch, "estimated errors": checkEstimatedErrors,
 		"large pipeline": checkLargePipeline, "repeated problems": checkRepeatedProblems, "changed rules": checkChangedRules,
 		"view state": checkViewState, "phone chart": checkPhoneChart, "large graph": checkLargeGraph, "costly error query": checkCostlyErrorQuery,
+		"service named nil": checkServiceNamedNil, "search input": checkSearchInput, "numeric suggestions": checkNumericSuggestions,
+		"unknown trace route": checkUnknownTraceRoute,
 	} {
 		t.Run(name, func(t *testing.T) { check(startProgrammableAPI(t), &browser{tb: t, ctx: shared.ctx}) })
 	}
@@ -273,7 +275,7 @@ func checkStoppedServer(mock *programmableAPI, page *browser) {
 func checkFoldedTrace(mock *programmableAPI, page *browser) {
 	mock.setTrace(api.TracePending, `{"spanId": "01"}`)
 	mock.openView(page, "trace?id=01")
-	mock.setText("/traces/01", http.StatusNotFound, "no keep-exception applies")
+	mock.setText("/traces/01", http.StatusNotFound, "trace 01 is not stored: no keep-exception applies")
 	page.waitForText("body", "no keep-exception applies")
 	page.checkContainsText(".trace-summary", "not stored no keep-exception applies")
 	page.checkTexts("#error:not(:empty), .span-row, main .notice li")
@@ -292,12 +294,12 @@ func checkTokenScope(mock *programmableAPI, page *browser) {
 		statusCodes := map[string]int{
 			"": http.StatusUnauthorized, "Bearer ingest": http.StatusForbidden, "Bearer read": http.StatusNotFound,
 		}
-		writer.WriteHeader(statusCodes[request.Header.Get("Authorization")])
+		http.Error(writer, "trace 01 is not stored: it has expired", statusCodes[request.Header.Get("Authorization")])
 	})
 	page.openURL(mock.server.URL + "/#trace?id=01")
 	page.sendKeys("dialog[open] input:invalid", "ingest"+kb.Enter)
 	page.sendKeys("dialog[open] input:invalid", "read"+kb.Enter)
-	page.waitForText(".trace-summary", "not stored")
+	page.waitForText(".trace-summary", "not stored it has expired")
 }
 
 func checkRuleListRefresh(mock *programmableAPI, page *browser) {

@@ -68,8 +68,8 @@ export function createErrorServices() {
       const { series, accuracy, status, message } = result;
       const states = [...(status ? ["partial"] : []), ...(accuracy === "exact" ? [] : ["estimated"])];
       const rows = (series ?? []).filter(({ value }) => value).map(({ labels, value, margin }) => {
-        const service = labels[0]?.value.stringValue;
-        return { service: service === "nil" ? undefined : service, count: value ?? 0, margin, prefix: states.length > 0 ? "≈ " : "" };
+        const service = labels[0]?.missing ? undefined : labels[0]?.value.stringValue;
+        return { service, count: value ?? 0, margin, prefix: states.length > 0 ? "≈ " : "" };
       });
       const period = `since ${formatTime(start)}, as stored at ${formatTime(end)} UTC. A span is stored about ${holdSeconds + 15} s after its end.`;
       summary.replaceChildren(...states.flatMap((state) => [createBadge(state), " "]), `${rows.length > 0 ? "Errors" : "No error was found"} ${period}`);

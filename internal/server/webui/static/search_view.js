@@ -15,10 +15,14 @@ const EXAMPLES = [
   ["slow traces", "{ trace:duration > 2s }"],
 ];
 
+const STRING_PATTERN = /"(?:[^"\\]|\\.)*"|`[^`]*`/g;
+const AGGREGATE_PATTERN = /^(?:count|sum|avg|min|max)\s*\(/;
+
 /** Adds the braces to bare conditions, and a missing closing one. @param {string} text */
 function completeQuery(text) {
-  if (!text.includes("{")) return `{ ${text} }`;
-  return text.includes("}") ? text : `${text} }`;
+  const syntax = text.replace(STRING_PATTERN, "");
+  if (!syntax.includes("{")) return AGGREGATE_PATTERN.test(syntax) ? text : `{ ${text} }`;
+  return syntax.lastIndexOf("}") > syntax.lastIndexOf("{") ? text : `${text} }`;
 }
 
 /** @param {SearchTrace} trace */
@@ -50,7 +54,7 @@ export function createSearchView(parameters, routeSignal) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const text = input.value.trim();
-    const id = parseTraceparent(text) ?? /^(?:[\da-f]{16}){1,2}$/i.exec(text)?.[0];
+    const id = parseTraceparent(text) ?? /^[\da-f]{8,32}$/i.exec(text)?.[0];
     if (!id && !parameters.has("end") && completeQuery(text) === query) setViewState("end", undefined);
     openRoute(id ? formatRoute("trace", { id }) : formatSearch());
   };

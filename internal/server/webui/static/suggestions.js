@@ -9,6 +9,7 @@ const MAX_CONTEXT_LENGTH = 500;
 const STRING = String.raw`"(?:[^"\\]|\\.)*`;
 const VALUE_PATTERN = new RegExp(String.raw`([\w.:]+(?:${STRING}")?)\s*(?:[!<>]?=|[<>])\s*(${STRING}|[\w.-]*)$`);
 const FIELD_PATTERN = /(?:^|[{(,!]|&&|\|\|)\s*([\w.:]*)$/;
+const DURATION_FIELD_PATTERN = /^(?:(?:\w+:)?duration|traceDuration|event:timeSinceStart)$/;
 
 /** @typedef {{texts: string[], note: string}} Candidates */
 
@@ -31,11 +32,12 @@ export class Suggestions {
 
   /** @param {string} field @returns {Promise<Candidates>} */
   async #loadCandidates(field) {
+    if (DURATION_FIELD_PATTERN.test(field)) return { texts: ["10ms", "100ms", "1s", "10s"], note: "" };
     try {
       if (field) {
         const { document, warning } = await fetchTagValues(this.#signal, field, this.#range);
         const texts = document.tagValues.map(({ type, value }) => (type === "string" ? JSON.stringify(value) : value));
-        return { texts, note: warning && "Other values may exist." };
+        return { texts: [...new Set(texts)], note: warning && "Other values may exist." };
       }
       const { document, warning } = await fetchTagNames(this.#signal, this.#range);
       const texts = document.scopes.flatMap(({ name, tags }) => tags.map((key) => formatField(name, key)));

@@ -22,6 +22,8 @@ const EXPLANATIONS = {
   backup_gap: "Spans may have been acknowledged too late for a restored backup.",
 };
 
+// A status 404 with another message, such as a proxy's, says nothing about the trace.
+const NOT_STORED_PREFIX = /^trace \w+ is not stored: /;
 const NOT_STORED_NOTE = "This is normal for a healthy trace. Spanfold stores every trace with an error, and a sample of the others. "
   + "The spans of the rest are folded: they count in every rule, but cannot be opened.";
 
@@ -37,8 +39,8 @@ export function createTraceView(parameters) {
     element: createElement("div", {}, createElement("h1", {}, `Trace ${id}`), summary, reasons, container),
     async loadData(signal) {
       const trace = await fetchTrace(signal, id).catch((error) => {
-        if (error.cause !== 404) throw error;
-        summary.replaceChildren(createBadge("not stored"), " ", error.serverMessage.replace(/^trace \w+ is not stored: /, ""));
+        if (error.cause !== 404 || !NOT_STORED_PREFIX.test(error.serverMessage)) throw error;
+        summary.replaceChildren(createBadge("not stored"), " ", error.serverMessage.replace(NOT_STORED_PREFIX, ""));
         reasons.replaceChildren();
         container.replaceChildren(createElement("p", { class: "card" }, NOT_STORED_NOTE));
         shownSpanCount = 0;

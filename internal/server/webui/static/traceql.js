@@ -14,9 +14,10 @@ export function formatField(scope, key) {
 
 /**
  * Returns the route of a search for a service's spans.
- * @param {string | undefined} service Undefined selects the spans without one. @param {boolean} needsError
+ * @param {string | undefined} service Undefined or empty selects the spans without one. @param {boolean} needsError
  */
 export function formatServiceSearch(service, needsError) {
-  const condition = `resource.service.name = ${service === undefined ? "nil" : JSON.stringify(service)}`;
+  const field = "resource.service.name";
+  const condition = service ? `${field} = ${JSON.stringify(service)}` : `(${field} = nil || ${field} = "")`;
   return formatRoute("search", { q: `{ ${condition}${needsError ? " && status = error" : ""} }` });
 }
