@@ -99,14 +99,15 @@ func listTestRanges(end int64) (ranges []stream.Range) {
 	return ranges
 }
 
-// fetchFromZone fetches two chunks of each stream for all partitions, and returns the streams that any partition lacks.
+// fetchFromZone fetches two chunks of each stream for the first partitionCount of MinRelayedPartitionCount partitions,
+// and returns the streams that any of them lacks.
 func (cluster *relayCluster) fetchFromZone(t *testing.T, zone string, partitionCount int) []state.StreamID {
 	server, missing := cluster.servers["worker-"+zone], map[state.StreamID]bool{}
 	var group sync.WaitGroup
 	for partition := range partitionCount {
 		for _, fetched := range server.GroupByRelay(cluster.snapshot, listTestRanges(150), func(state.StreamID) bool { return false }) {
 			group.Go(func() {
-				batches := server.FetchGroup(fetched, state.HashRange{Index: partition, Count: partitionCount})
+				batches := server.FetchGroup(fetched, state.HashRange{Index: partition, Count: MinRelayedPartitionCount})
 				cluster.mutex.Lock()
 				defer cluster.mutex.Unlock()
 				for _, positions := range fetched.Ranges {
