@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +40,9 @@ func StartSeaweedFS(t testing.TB) (*os.Process, s3.Config) {
 	}
 	var output bytes.Buffer
 	command.Dir, command.Stdout, command.Stderr = directory, &output, &output
+	// The kernel sends SIGCONT to a process group that becomes orphaned, as when the shell that started the tests exits.
+	// In its own group, a paused server stays paused.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	RequireNoError(t, command.Start())
 	t.Cleanup(func() {
 		RequireNoError(t, command.Process.Kill())
