@@ -142,5 +142,10 @@ func (collection Collection) selectTimesOfAll(settings Settings, firstTime, last
 // sortObjects sorts objects by name, and removes the duplicates of overlapping ranges.
 func sortObjects(objects []*Object) []*Object {
 	slices.SortFunc(objects, func(left, right *Object) int { return cmp.Compare(left.Name, right.Name) })
+	return removeDuplicateObjects(objects)
+}
+
+// removeDuplicateObjects needs objects sorted by name.
+func removeDuplicateObjects(objects []*Object) []*Object {
 	return slices.CompactFunc(objects, func(left, right *Object) bool { return left.Name == right.Name })
 }

@@ -26,7 +26,8 @@ type cachedRecord struct {
 	decoded    any
 }
 
-// recordGroup holds the records of one kind, by key. Snapshots share the groups that did not change between them.
+// recordGroup holds the records of one kind, in the order of selectKeyOrder. Snapshots share the groups that did not
+// change between them.
 type recordGroup []*cachedRecord
 
 type recordGroups map[Kind]recordGroup
@@ -57,16 +58,26 @@ func (group recordGroup) find(key string) *cachedRecord {
 	return findSorted(group, key, (*cachedRecord).getKey)
 }
 
+// selectKeyOrder returns the comparison of a kind's keys. Result objects sort by name, so a snapshot need not sort them.
+func selectKeyOrder(kind Kind) func(left, right string) int {
+	if kind != kindResultObjects {
+		return strings.Compare
+	}
+	return func(left, right string) int {
+		return cmp.Or(strings.Compare(parseObjectName(left), parseObjectName(right)), strings.Compare(left, right))
+	}
+}
+
 // mergeChanges returns a copy of group with changes, which it sorts. Of several changes of a key the last one holds.
-func (group recordGroup) mergeChanges(changes recordGroup) recordGroup {
-	slices.SortStableFunc(changes, func(left, right *cachedRecord) int { return cmp.Compare(left.Key, right.Key) })
+func (group recordGroup) mergeChanges(changes recordGroup, compareKeys func(left, right string) int) recordGroup {
+	slices.SortStableFunc(changes, func(left, right *cachedRecord) int { return compareKeys(left.Key, right.Key) })
 	merged := make(recordGroup, 0, len(group)+len(changes))
 	for index, change := range changes {
 		if index+1 < len(changes) && changes[index+1].Key == change.Key {
 			continue
 		}
 		unchangedCount, isReplaced := slices.BinarySearchFunc(group, change.Key, func(record *cachedRecord, key string) int {
-			return cmp.Compare(record.Key, key)
+			return compareKeys(record.Key, key)
 		})
 		merged, group = append(merged, group[:unchangedCount]...), group[unchangedCount:]
 		if isReplaced {
@@ -84,7 +95,7 @@ func (snapshot *Snapshot) applyChanges(revision meta.Revision, changes recordGro
 	next := *snapshot
 	next.Revision, next.records = revision, maps.Clone(snapshot.records)
 	for _, kind := range slices.Sorted(maps.Keys(changes)) {
-		decoder := groupDecoder{group: snapshot.records[kind].mergeChanges(changes[kind])}
+		decoder := groupDecoder{group: snapshot.records[kind].mergeChanges(changes[kind], selectKeyOrder(kind))}
 		if next.setRecords(kind, &decoder); decoder.err != nil {
 			return nil, decoder.err
 		}
@@ -175,7 +186,7 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 	case kindOutputObjects:
 		snapshot.outputObjects = decodeGroup[Object](decoder) // Their keys sort as their names do.
 	case kindResultObjects:
-		snapshot.resultObjects = sortObjects(decodeGroup[Object](decoder))
+		snapshot.resultObjects = removeDuplicateObjects(decodeGroup[Object](decoder))
 	case KindCoordinator:
 		snapshot.Coordinator = decodeSingle[Coordinator](decoder)
 		snapshot.Settings = snapshot.Settings.WithChange(snapshot.Coordinator.SettingsChange)
