@@ -20,6 +20,9 @@ func markIncomplete(trace *api.Trace, reason string) {
 // findLowestRatio returns the lowest sample ratio up to the trace's last span. A trace within it was never folded. Any
 // other sampled one may have been folded and forgotten, so it needs the same proofs as one that an error keeps.
 func (evidence *Evidence) findLowestRatio(snapshot *state.Snapshot) float64 {
+	if slices.ContainsFunc(snapshot.Losses, func(loss *state.Loss) bool { return loss.Cause == state.LossOfMetadata }) {
+		return 0 // The lost writes may have had any ratio.
+	}
 	if evidence.summary == nil || evidence.summary.LastCut == 0 {
 		return snapshot.FindLowestSampleRatio(math.MaxInt64)
 	}

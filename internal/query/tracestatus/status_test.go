@@ -138,3 +138,18 @@ func TestCompleteTraceCoversNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// The lost writes may have had a sample rule or a ratio that folded the trace's earlier spans.
+func TestSampledTraceNeedsItsRootAfterLossOfMetadata(t *testing.T) {
+	for cause, expected := range map[state.LossCause]string{state.LossOfMetadata: "incomplete[root_missing]", state.LossOfStream: "complete[]"} {
+		snapshot := newSnapshot(1)
+		snapshot.AddLoss(&state.Loss{Cause: cause, Start: 3000, End: 4500})
+		evidence := Evidence{
+			id: otlp.TraceID{1}, admittedCount: 1, rootStart: firstSeen, firstWindow: firstSeen, lastWindow: firstSeen,
+			summary: &decide.Summary{FirstSeen: firstSeen, IndexedSince: 1, LastCut: 1, SpanCount: 1, KeepReason: traceblock.ReasonSample},
+		}
+		if trace := evidence.compareCounts(snapshot, &state.View{}); fmt.Sprint(trace.Status, trace.Reasons) != expected {
+			t.Errorf("cause=%s: the status is %s%v, expected %s", cause, trace.Status, trace.Reasons, expected)
+		}
+	}
+}
