@@ -91,6 +91,8 @@ type CheckOptions struct {
 	API        string   `required:"" name:"api" placeholder:"URL" help:"URL of a query node."`
 	Ledgers    []string `arg:"" type:"existingfile" help:"The files of \"spanfold generate --ledger\", for all traffic that the cluster has received."`
 	SealedOnly bool     `help:"Check the windows that have sealed so far, at once. The generators may still run."`
+	Since      int64    `placeholder:"UNIX_SECONDS" help:"Check only the windows from this time on. With --until, several machines share one check."`
+	Until      int64    `placeholder:"UNIX_SECONDS" help:"Check only the windows before this time, at once. They must have sealed. Both times are multiples of the rules' longest interval."`
 
 	Security        security.ClientConfig `embed:""`
 	LargeCheckFlags `embed:""`
@@ -127,7 +129,12 @@ func CheckCluster(ctx context.Context, options *CheckOptions, progress *log.Logg
 		Window: time.Duration(status.WindowSeconds) * time.Second, Lateness: time.Duration(status.LatenessSeconds) * time.Second, Progress: progress,
 	}
 	largeOptions := options.makeLargeOptions(ledgers[0].Config.Seed)
-	if options.SealedOnly {
+	largeOptions.Since = max(largeOptions.Since, options.Since)
+	if options.Until != 0 {
+		if largeOptions.Until = options.Until; status.SealedBefore < options.Until {
+			return nil, fmt.Errorf("sealed_before is %d, expected at least --until=%d", status.SealedBefore, options.Until)
+		}
+	} else if options.SealedOnly {
 		intervalSeconds := int64(ledgers[0].Config.ComputeLongInterval(timing.Window) / time.Second)
 		if largeOptions.Until = status.SealedBefore - status.SealedBefore%intervalSeconds; largeOptions.Until <= fleets[0].Start().Unix() {
 			return nil, fmt.Errorf("sealed_before is %d, expected a sealed window of every rule after the start of the traffic", status.SealedBefore)

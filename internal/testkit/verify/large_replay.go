@@ -29,10 +29,15 @@ func (run *largeChecker) replayBlocks(ctx context.Context) error {
 		if config := fleet.Config(); config.SkewedClockShare > 0 {
 			skewSeconds = max(skewSeconds, int64(config.ClockSkew/time.Second)+1)
 		}
+		// A block's spans end before its first due time. Only a queue hop continues their traces in a later block.
+		firstDueTime := time.Unix(run.large.Since-skewSeconds, 0)
+		if config := fleet.Config(); config.QueueHopShare > 0 {
+			firstDueTime = firstDueTime.Add(-2 * config.QueueHopDelay)
+		}
 		replayers := &sync.Pool{New: func() any { return run.newReplayer(&run.sources[index]) }}
 		for blockIndex := range fleet.CountBlocks() {
 			start := alignDown(fleet.ComputeBlockStart(blockIndex).Unix(), run.status.WindowSeconds)
-			if until := run.large.Until; until == 0 || start < until+skewSeconds {
+			if until := run.large.Until; !fleet.ComputeFirstDueTime(blockIndex).Before(firstDueTime) && (until == 0 || start < until+skewSeconds) {
 				tasksByWindow[start] = append(tasksByWindow[start], blockTask{replayers, blockIndex})
 			}
 		}
