@@ -100,7 +100,7 @@ Run 2 led to relayed polls and a cache of remote runs. In it, 93 alert queries p
 
 | Finding | Change |
 |---|---|
-| In minutes 4 to 9, five workers lost their partitions for a broken link, one about every minute, without a follower. Each move stopped all evaluation for 13 to 27 s, and gave a worker two partitions | A link counts only once it has been broken for 10 ms per node. Within a minute of that, the backlog was gone, and no such move recurred. The spare workers had arrived 2 minutes earlier, so their part is not separated |
+| In minutes 4 to 9, four workers lost their partitions for a broken link, without a follower. Each move stopped all evaluation for 13 to 27 s, and gave a worker two partitions | A link counts only once it has been broken for 10 ms per node. Within a minute of that, the backlog was gone, and no such move recurred. The spare workers had arrived 2 minutes earlier, so their part is not separated |
 | The slowest worker was the target of a planned move after the zone's return, and then stalled decide. Slow workers, having no partition, were also the preferred coordinators | See [slow workers](slow-workers.md) |
 | The check of 14.4 billion spans would take over 10 minutes on one machine | `spanfold-bench check --since --until` |
 
