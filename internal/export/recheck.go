@@ -17,10 +17,14 @@ var traceKeepReasons = []string{
 	traceblock.ReasonError.String(), traceblock.ReasonRule.String(), traceblock.ReasonSample.String(),
 }
 
-// findAwaitedEntry returns nil if no status of the partition can be pending for a missing stream.
+// findAwaitedEntry returns nil if no status of the partition can be pending for a missing stream. Its descendants
+// decide some traces of its blocks.
 func (source *blockSource) findAwaitedEntry(snapshot *state.Snapshot) *state.Interruption {
 	entry := snapshot.Coordinator.FindMissingEntry()
-	if entry == nil || snapshot.Cursors.Decide[source.index].CoveredTime > entry.End {
+	isBehind := func(relative int) bool {
+		return relative >= source.index && snapshot.Cursors.Decide[relative].CoveredTime <= entry.End
+	}
+	if entry == nil || !slices.ContainsFunc(snapshot.Settings.GetLayout().ListRelatives(source.index), isBehind) {
 		return nil
 	}
 	return entry

@@ -98,9 +98,9 @@ func (source *blockSource) listRanges() []meta.Range {
 	relatives := source.layout.ListRelatives(source.index)
 	ranges := state.CollectionBlocks.SelectPartitionTimes(relatives, source.firstTime, state.MaxCatalogTime)
 	for _, partition := range relatives {
-		ranges = append(ranges, state.KindStore.FormatName(partition).Range())
+		ranges = append(ranges, state.KindStore.FormatName(partition).Range(), state.KindDecide.FormatName(partition).Range())
 	}
-	return append(ranges, state.KindDecide.FormatName(source.index).Range())
+	return ranges
 }
 
 // findNextBlock returns the block with the lowest sequence from minSequence on, or nil.

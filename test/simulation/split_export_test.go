@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -37,4 +38,33 @@ func TestChildForwardsFinalStatusWhileItsParentLags(t *testing.T) {
 			t.Errorf("the forwarded statuses are %v, expected %v", backend.statuses, expected)
 		}
 	})
+}
+
+// The parent has forwarded the trace as pending, and decides the returned stream before the child does.
+func TestStatusIsForwardedAgainOnceTheChildHasDecidedTheMissingStream(t *testing.T) {
+	t.Parallel()
+	useOnePartition := func(settings *state.Settings) { settings.PartitionCount, settings.TraceMemory = 1, 15*time.Minute }
+	failures := newClusterWithHold(1, state.DefaultHold, useOnePartition).runToCompletion(func(cluster *cluster) {
+		run := startSettlingRun(cluster, maxFaultSettleDelay)
+		run.isStopped = true
+		backend, id := cluster.startExportBackend(), listSpreadTraces(1, 2)[1]
+		_, survivor, endFault := run.failPair(killGroup, true)
+		run.sleep(5 * time.Second)
+		run.exportSpans(survivor, []testSpan{{traceID: id, endTime: run.Now(), isError: true}})
+		run.sleep(state.UnconfirmedReleaseTimeout + 50*time.Second)
+		cluster.splitPartitions(2)
+		childID := cluster.readSnapshot().Coordinator.Assignments[1]
+		child := cluster.machines[slices.IndexFunc(cluster.machines, func(target *machine) bool { return target.id == childID })]
+		child.slowStep = state.KindDecide
+		endFault()
+		run.sleep(20 * time.Second)
+		child.slowStep = ""
+		run.sleep(3 * time.Minute)
+		if actual, expected := backend.statusesByTrace[id], []string{api.TracePending, api.TraceComplete}; !slices.Equal(actual, expected) {
+			t.Errorf("the forwarded statuses are %v, expected %v", actual, expected)
+		}
+	})
+	if err := errors.Join(failures...); err != nil {
+		t.Fatal(err)
+	}
 }
