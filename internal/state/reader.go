@@ -76,7 +76,14 @@ func (reader *Reader) ReadAll(catalogRanges ...meta.Range) (*Snapshot, error) {
 
 // Read returns a snapshot that holds only the records and catalog entries in ranges.
 func (reader *Reader) Read(ranges ...meta.Range) (*Snapshot, error) {
-	entries, revision, err := reader.store.Read(ranges...)
+	// The ranges of a partition's relatives can exceed one transaction. ReadAt has no such limit.
+	firstCount := min(len(ranges), meta.MaxTransactionConditions)
+	entries, revision, err := reader.store.Read(ranges[:firstCount]...)
+	if err == nil && firstCount < len(ranges) {
+		var remaining []meta.Entry
+		remaining, err = reader.store.ReadAt(revision, ranges[firstCount:]...)
+		entries = append(entries, remaining...)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read metadata: %w", err)
 	}
