@@ -66,7 +66,6 @@ func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll
 			healthyIDs[node.FormatTarget()] = node.ID
 		}
 	}
-	maps.DeleteFunc(reachability.failures, func(_ link, failure linkFailure) bool { return now-failure.lastReportedAt > maxReportGap })
 	minBrokenTime := (time.Duration(len(snapshot.Nodes)) * minBrokenTimePerNode).Truncate(state.Tick)
 	for _, id := range healthyIDs {
 		for _, target := range poll.LastReports[id].BrokenLinks {
@@ -75,6 +74,8 @@ func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll
 			}
 		}
 	}
+	// This follows the reports, so that a tick that takes longer than maxReportGap does not reset a lasting failure.
+	maps.DeleteFunc(reachability.failures, func(_ link, failure linkFailure) bool { return now-failure.lastReportedAt > maxReportGap })
 	maps.DeleteFunc(reachability.brokenAt, func(_ link, reportedAt time.Duration) bool { return now-reportedAt > faultMemory })
 	var linkCount int
 	poll.ExcludedNode, linkCount = selectExcludedNode(snapshot, poll, reachability.brokenAt)

@@ -79,3 +79,18 @@ func TestLargeClusterExcludesWorkerOnlyForLastingBrokenLink(t *testing.T) {
 		t.Errorf("after a failure of 35 s the excluded node is %q, expected the worker", actual)
 	}
 }
+
+func TestLongTickDoesNotResetLastingBrokenLink(t *testing.T) {
+	snapshot := &state.Snapshot{Nodes: buildWorkers("worker")}
+	for index := range 3000 {
+		snapshot.Nodes = append(snapshot.Nodes, &state.Node{Process: state.Process{ID: fmt.Sprint("collector-", index)}})
+	}
+	reachability := NewReachability(&state.Environment{}, nil)
+	poll := &polling.Result{LastReports: map[string]*state.Report{"worker": {BrokenLinks: []string{snapshot.Nodes[1].FormatTarget()}}, "collector-0": {}}}
+	for ; poll.EndUptime < time.Minute; poll.EndUptime += maxReportGap + state.Tick {
+		reachability.UpdateExclusion(snapshot, poll)
+	}
+	if poll.ExcludedNode != "worker" {
+		t.Errorf("after a failure of 1 minute the excluded node is %q, expected the worker", poll.ExcludedNode)
+	}
+}
