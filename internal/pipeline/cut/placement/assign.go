@@ -36,7 +36,10 @@ type Placer struct {
 
 // NewPlacer returns a Placer that knows of no earlier move.
 func NewPlacer() *Placer {
-	return &Placer{avoidedUntil: map[string]time.Duration{}, followingSince: map[int]time.Duration{}}
+	return &Placer{
+		avoidedUntil: map[string]time.Duration{}, followingSince: map[int]time.Duration{},
+		slowness: slowDetector{lastSlowAt: map[string]time.Duration{}},
+	}
 }
 
 // placement is the assignment of partitions that one tick is building.
@@ -112,6 +115,15 @@ func (current *placement) countPartitions(id string) (partitionCount int) {
 	return partitionCount
 }
 
+// computeTargetLoad returns a worker's partition count after it gets one more, times slowLoadFactor if its CPU is slow.
+func (current *placement) computeTargetLoad(id string) int {
+	load := current.countPartitions(id) + 1
+	if current.slowness.speeds[id].isSlow {
+		load *= slowLoadFactor
+	}
+	return load
+}
+
 // hasMemory reports whether one more partition fits a worker's memory limit.
 func (current *placement) hasMemory(id string) bool {
 	limitBytes := current.poll.LastReports[id].MemoryLimitBytes
@@ -128,8 +140,8 @@ func encodeFlag(isSet bool) int {
 }
 
 // selectTarget returns the best of workers that has no partition, or memory for another. It returns "" if none has.
-// The best answers polls, is not avoided, has the fewest partitions, has no slow CPU, is not the coordinator,
-// and is in the zone with the fewest partitions, in that order.
+// The best answers polls, is not avoided, has the lowest computeTargetLoad, has had no slow CPU recently, is not the
+// coordinator, and is in the zone with the fewest partitions, in that order.
 func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 	zoneCounts := map[string]int{}
 	for partition := range current.assignments {
@@ -141,7 +153,7 @@ func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 	for _, node := range workers {
 		partitionCount, isSilent := current.countPartitions(node.ID), current.poll.SilentTicks[node.ID] >= pauseTickCount
 		rank := []int{
-			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), partitionCount, encodeFlag(current.slowness.speeds[node.ID].isSlow),
+			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), current.computeTargetLoad(node.ID), encodeFlag(current.slowness.wasRecentlySlow(node.ID)),
 			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone],
 		}
 		if (partitionCount == 0 || current.hasMemory(node.ID)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {

@@ -12,7 +12,8 @@ func (current *placement) continueMoves() {
 	now := current.poll.EndUptime
 	for partition, ownerID := range current.assignments {
 		id := current.snapshot.Coordinator.Followers[partition]
-		if current.hasFailed(id) || current.snapshot.IsDraining(id) {
+		if current.hasFailed(id) || current.snapshot.IsDraining(id) || current.isFollowerTooSlow(id, ownerID) {
+			delete(current.followingSince, partition)
 			continue
 		}
 		if _, isKnown := current.followingSince[partition]; !isKnown {
@@ -28,6 +29,12 @@ func (current *placement) continueMoves() {
 			current.followers[partition] = id
 		}
 	}
+}
+
+// isFollowerTooSlow reports whether a follower's CPU is slow, and the partition is no slower on an owner that can keep it.
+func (current *placement) isFollowerTooSlow(id, ownerID string) bool {
+	return current.slowness.speeds[id].isSlow && !current.hasFailed(ownerID) && !current.snapshot.IsDraining(ownerID) &&
+		current.countPartitions(ownerID) <= current.computeTargetLoad(id)
 }
 
 // isCatchingUp reports whether any partition that is not exempt may lag, so that a move would add to a backlog.
@@ -58,6 +65,7 @@ func (current *placement) startMoves() {
 			current.startMove(partition, current.selectTarget(slices.DeleteFunc(current.listIdleTargets(false), hasSlowCPU)))
 		}
 	}
+	current.startMoveToSpareWorker()
 	if current.isCatchingUp(func(string) bool { return false }) {
 		return
 	}
@@ -70,6 +78,28 @@ func (current *placement) startMoves() {
 	}
 }
 
+// startMoveToSpareWorker moves one partition from a slow CPU to a worker that has none. That delays no other partition's
+// worker, so it also starts while the cluster is behind, which that CPU may be causing (journal/slow-workers.md).
+func (current *placement) startMoveToSpareWorker() {
+	detector, now := &current.slowness, current.poll.EndUptime
+	selected, highestScore := -1, spareMoveScore-1
+	for partition, id := range current.assignments {
+		if score := detector.speeds[id].score; score > highestScore && current.followers[partition] == "" {
+			selected, highestScore = partition, score
+		}
+	}
+	if selected < 0 || now < detector.nextMoveTime {
+		return
+	}
+	spareWorkers := slices.DeleteFunc(current.listIdleTargets(false), func(node *state.Node) bool {
+		return current.countPartitions(node.ID) > 0 || detector.wasRecentlySlow(node.ID) || node.ID == current.poll.Leader.ID ||
+			current.poll.SilentTicks[node.ID] >= pauseTickCount
+	})
+	if current.startMove(selected, current.selectTarget(spareWorkers)) {
+		detector.nextMoveTime, current.avoidedUntil[current.assignments[selected]] = now+slowMoveInterval, now+avoidanceDuration
+	}
+}
+
 // startMove does nothing, and returns false, unless targetID is idle. Waiting for the best target saves a second move.
 func (current *placement) startMove(partition int, targetID string) bool {
 	isIdle := slices.ContainsFunc(current.listIdleTargets(true), func(node *state.Node) bool { return node.ID == targetID })
@@ -79,17 +109,17 @@ func (current *placement) startMove(partition int, targetID string) bool {
 	return isIdle
 }
 
-// startBalancingMove takes a partition from the busiest worker if another has two fewer, or from the coordinator if
-// another has none.
+// startBalancingMove takes a partition from the busiest worker if that has more than another's computeTargetLoad, or
+// from the coordinator if a worker without a slow CPU has none.
 func (current *placement) startBalancingMove() bool {
 	targetID := current.selectTarget(current.listIdleTargets(false))
 	if targetID == "" {
 		return false
 	}
-	targetCount, selected, maxCount := current.countPartitions(targetID), -1, 0
+	targetLoad, selected, maxCount := current.computeTargetLoad(targetID), -1, 0
 	for partition, id := range current.assignments {
 		partitionCount := current.countPartitions(id)
-		isSurplus := partitionCount > targetCount+1 || id == current.poll.Leader.ID && targetCount == 0
+		isSurplus := partitionCount > targetLoad || id == current.poll.Leader.ID && targetLoad == 1
 		if isSurplus && current.followers[partition] == "" && partitionCount > maxCount {
 			selected, maxCount = partition, partitionCount
 		}

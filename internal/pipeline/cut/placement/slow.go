@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	// Each such answer adds 1 to the worker's score, and each other subtracts 1. One pause shows in at most 3 answers.
 	// The CPU is slow from slowScore until the score is 0.
 	slowScore, maxScore = 4, 20
+	// slowLoadFactor is the weight of a partition on a slow CPU.
+	slowLoadFactor = 2
+	// From spareMoveScore, a partition moves to a spare worker also without a lag or headroom.
+	spareMoveScore = 10
 	// A partition lags if its decide, store or merge is behind where the median partition's was lagTickCount ticks ago.
 	lagTickCount = 1
 	// A worker is blocked, as by its disk, if a partition lags for blockedTickCount ticks in which it does not compute.
@@ -34,6 +39,9 @@ var laggingSteps = [...]state.Kind{state.KindDecide, state.KindStore, state.Kind
 // more work causes one too (journal/slow-workers.md).
 type slowDetector struct {
 	speeds map[string]workerSpeed
+	// lastSlowAt holds, for avoidanceDuration, the latest uptime at which each worker's CPU was slow. The score does not
+	// outlast an absence, and the probe of an idle worker may not show the contention on its host.
+	lastSlowAt map[string]time.Duration
 	// medianCuts holds the median progress of laggingSteps at the latest ticks, oldest first.
 	medianCuts   [][len(laggingSteps)]int64
 	partitions   []partitionLag
@@ -73,8 +81,14 @@ func (detector *slowDetector) updateSpeeds(poll *polling.Result) {
 		if speed.score > 0 {
 			detector.speeds[id] = workerSpeed{score: speed.score, isSlow: speed.isSlow || speed.score >= slowScore}
 		}
+		if detector.speeds[id].isSlow {
+			detector.lastSlowAt[id] = poll.EndUptime
+		}
 	}
+	maps.DeleteFunc(detector.lastSlowAt, func(_ string, slowAt time.Duration) bool { return poll.EndUptime-slowAt >= avoidanceDuration })
 }
+
+func (detector *slowDetector) wasRecentlySlow(id string) bool { return detector.lastSlowAt[id] != 0 }
 
 // findLaggingPartitions must be called once per tick. No partition lags while the workers have no headroom.
 func (detector *slowDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) []bool {

@@ -104,3 +104,54 @@ func TestSlowWorkerIsNoTargetForSlowPartition(t *testing.T) {
 	}
 	cluster.expectPlacement(t, "d is slow too", 1, "a>e b c")
 }
+
+// setSlowCPUs gives the workers ids three times the probe duration of the others.
+func (fixture *fixture) setSlowCPUs(ids ...string) {
+	for id, report := range fixture.poll.Reports {
+		report.CPU.ProbeDuration = time.Duration(1+2*encodeFlag(slices.Contains(ids, id))) * time.Microsecond
+	}
+}
+
+func TestMoveToFollowerWithSlowCPUIsAbandoned(t *testing.T) {
+	for assignments, expected := range map[string]string{"a a b": "a a b", "a a a b b": "c a a b b"} {
+		cluster := newFixture("a b c", assignments)
+		cluster.expectPlacement(t, "before c is slow", 1, "a>c"+assignments[1:])
+		cluster.setSlowCPUs("c")
+		cluster.runTicks(slowScore)
+		cluster.poll.Reports["c"].FollowedPartitions = []int{0}
+		cluster.expectPlacement(t, "c is slow and current", 2, expected)
+	}
+}
+
+func TestFailoverPrefersSecondPartitionToSlowCPU(t *testing.T) {
+	cluster := newFixture("a b c", "a b")
+	cluster.setSlowCPUs("c")
+	cluster.runTicks(slowScore)
+	cluster.killWorkers("a")
+	cluster.expectPlacement(t, "c is slow", 1, "b b")
+}
+
+func TestRecentlySlowWorkerIsLastOfEqualTargets(t *testing.T) {
+	for elapsed, expected := range map[time.Duration]string{0: "d b", avoidanceDuration: "c b"} {
+		cluster := newFixture("a b c d", "a b")
+		cluster.setSlowCPUs("c")
+		cluster.runTicks(slowScore)
+		cluster.setSlowCPUs()
+		cluster.runTicks(maxScore)
+		cluster.poll.EndUptime += elapsed
+		cluster.killWorkers("a")
+		cluster.expectPlacement(t, elapsed.String(), 1, expected)
+	}
+}
+
+func TestSpareWorkerRelievesSlowCPUWhileClusterIsBehind(t *testing.T) {
+	cluster := newFixture("a b c d e f g h", "a b c")
+	cluster.poll.Leader.ID, cluster.snapshot.Coordinator.ClusterTime = "e", faultTime
+	for _, report := range cluster.poll.Reports {
+		report.CurrentPartitions = nil
+	}
+	cluster.setSlowCPUs("a", "b", "d")
+	cluster.expectPlacement(t, "below spareMoveScore", spareMoveScore-1, "a b c")
+	cluster.expectPlacement(t, "within slowMoveInterval", int(slowMoveInterval/state.Tick), "a>f b c")
+	cluster.expectPlacement(t, "after slowMoveInterval", 1, "a>f b>g c")
+}
