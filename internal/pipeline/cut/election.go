@@ -48,10 +48,13 @@ func computeTakeoverTimeout(snapshot *state.Snapshot) time.Duration {
 	return takeoverTimeout + time.Duration(len(snapshot.Nodes))*timeoutPerNode
 }
 
-// listSuccessors returns the reachable workers but the coordinator: first those of other zones, and of those first
-// the ones without a partition.
+// listSuccessors returns the reachable workers but the coordinator: first those that are not slow, of those first
+// the ones of other zones, and then the ones without a partition.
 func listSuccessors(snapshot *state.Snapshot, leader *state.Node) []*state.Node {
 	computeRank := func(node *state.Node) (rank int) {
+		if slices.Contains(snapshot.Coordinator.SlowWorkers, node.ID) {
+			rank += 4
+		}
 		if node.Zone == leader.Zone {
 			rank += 2
 		}
