@@ -57,6 +57,9 @@ const (
 // ErrConflict reports that a condition of a transaction did not hold, so nothing was written.
 var ErrConflict = errors.New("metadata transaction conflict")
 
+// ErrOverloaded reports that the store has refused a call because it is behind in applying transactions.
+var ErrOverloaded = errors.New("the metadata store has too many requests")
+
 // Store is safe for concurrent use. Every call returns within a few seconds, or proportionally more for a very large range.
 type Store interface {
 	// Read returns the entries of all ranges at one revision, which is no older than any transaction

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -19,18 +20,31 @@ const (
 	// maxStopRetryDelay is below the timeout of a metadata call, so a stop without a quorum waits for no second one.
 	maxStopRetryDelay = 2 * time.Second
 	maxStopRetryCount = 2
+	// overloadRetryTimeout keeps both steps of a stop within the 120 s that the Helm chart and the systemd unit allow.
+	overloadRetryTimeout = 45 * time.Second
+	// The delay after an overload is random, below a limit that doubles from initialOverloadBackoff to maxOverloadBackoff.
+	initialOverloadBackoff, maxOverloadBackoff = 2 * time.Second, 8 * time.Second
 )
 
 // retryStopStep repeats step after a prompt failure, as of a metadata member that is stopping too. The next call goes to
-// another member.
+// another member. After meta.ErrOverloaded it repeats step with backoff after any failure, because an overloaded store
+// also lets calls time out.
 func (node *Node) retryStopStep(step func() error) error {
 	scheduler := node.environment.Scheduler
-	deadline := scheduler.Uptime() + maxStopRetryDelay
-	err := step()
-	for retryCount := 0; err != nil && retryCount < maxStopRetryCount && scheduler.Uptime() < deadline; retryCount++ {
-		err = step()
+	startTime, backoff, isOverloaded := scheduler.Uptime(), initialOverloadBackoff, false
+	for retryCount := 0; ; retryCount++ {
+		err := step()
+		isOverloaded = isOverloaded || errors.Is(err, meta.ErrOverloaded)
+		switch elapsed := scheduler.Uptime() - startTime; {
+		case err == nil:
+			return nil
+		case isOverloaded && elapsed < overloadRetryTimeout:
+			platform.Sleep(scheduler, min(time.Duration(scheduler.GenerateRandom()%uint64(backoff)), overloadRetryTimeout-elapsed))
+			backoff = min(2*backoff, maxOverloadBackoff)
+		case retryCount >= maxStopRetryCount || elapsed >= maxStopRetryDelay:
+			return err
+		}
 	}
-	return err
 }
 
 // deregistrationPlan is what a collector needs to know of the other nodes' records to delete its own.

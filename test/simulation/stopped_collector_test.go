@@ -2,10 +2,12 @@ package simulation_test
 
 import (
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -53,6 +55,21 @@ func TestStoppedCollectorDeregistersAfterFailedCommit(t *testing.T) {
 		restartGracefully(cluster, stopped, func() {
 			if cluster.readSnapshot().FindNode(stopped.id) != nil || stopped.streamConflictCount > 0 {
 				t.Errorf("%s is registered after its stop, or no commit has failed: streamConflictCount=%d", stopped.id, stopped.streamConflictCount)
+			}
+		})
+	})
+}
+
+func TestStoppedCollectorDeregistersAfterMetadataOverload(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		stopped := cluster.machines[0]
+		for _, target := range cluster.machines { // The other replicas close its streams too.
+			target.streamConflictCount, target.streamCommitError = math.MaxInt, meta.ErrOverloaded
+			cluster.startActivity(20*time.Second, func() { target.streamConflictCount = 0 })
+		}
+		restartGracefully(cluster, stopped, func() {
+			if cluster.readSnapshot().FindNode(stopped.id) != nil || stopped.streamConflictCount > 0 {
+				t.Errorf("%s is registered after its stop, or has stopped during the overload", stopped.id)
 			}
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -51,6 +53,9 @@ func (store *Store) sendTransaction(request *etcdserverpb.TxnRequest) (*etcdserv
 	response, err := etcdserverpb.NewKVClient(connection).Txn(ctx, request)
 	if err != nil {
 		store.leaveMember(connection, failureCount)
+		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			err = meta.ErrOverloaded
+		}
 		return nil, fmt.Errorf("etcd at %s: %w", connection.Target(), err)
 	}
 	return response, nil

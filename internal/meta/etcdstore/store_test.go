@@ -2,6 +2,7 @@ package etcdstore
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -75,5 +77,25 @@ func TestRangesOfOneCallShareThePageSize(t *testing.T) {
 	_, err = store.ReadAt(1, slices.Repeat([]meta.Range{meta.SelectPrefix("key/")}, meta.MaxTransactionWrites)...)
 	if actual := recorder.keyCount.Load(); err != nil || actual == 0 || actual > 3*pageKeyCount {
 		t.Errorf("one call may return %d keys, with error %v, expected 1 to %d", actual, err, 3*pageKeyCount)
+	}
+}
+
+// overloadedServer is an etcd that is behind in applying its log.
+type overloadedServer struct {
+	etcdserverpb.UnimplementedKVServer
+}
+
+func (overloadedServer) Txn(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	return nil, rpctypes.ErrGRPCRequestTooManyRequests
+}
+
+func TestTooManyRequestsIsErrOverloaded(t *testing.T) {
+	store, err := Open([]string{startServer(t, overloadedServer{})}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	if _, err := store.Commit(nil, nil); !errors.Is(err, meta.ErrOverloaded) {
+		t.Errorf("Commit returns %v, expected ErrOverloaded", err)
 	}
 }
