@@ -67,3 +67,35 @@ Its workers now have the capacity of that time: five times 0.40 cores. The limit
 
 With other seeds, the partitions of a killed coordinator moved after 3.3 s instead of at most 3, in 3 of 8. The election saw the worker's latest snapshot, whose time of confirmation advances only once per tick while nothing commits.
 It now asks the follower of the metadata, and 16 of 16 seeds pass.
+
+## Slow hosts among 144 workers
+
+In a [run with 3,000 collectors](large-size.md), a few machines lost half of their CPU time to their hosts, and set the pace of all partitions. **The changes below have unit and simulation tests, and have not run at that size.**
+
+| Observation | Cause | Change |
+|---|---|---|
+| worker-107 was named slow four times in 4 minutes, and kept its partition although up to 16 workers had none | Relief needs headroom, and that no other partition catches up. The slow worker itself keeps the cluster behind | From a score of 10, one partition per 30 s moves to a healthy worker without a partition, also without headroom |
+| It was the target of a move 17 s after its zone began to return | An absence erases the score, and only a relieved worker was avoided | For 10 minutes after its CPU was slow, a worker is the last of equal targets |
+| That move completed 8 s after it was named slow again | A follower's speed was not checked | The move is abandoned |
+| Workers that had lost a partition for slowness became coordinator | Successors without a partition came first | Slow workers come last |
+
+A slow CPU is not excluded as a target: its partitions count twice. With an exclusion, older machines that are added to an overloaded cluster would get no work.
+
+Two limits remain. A new coordinator knows only the published slow workers. And worker-14, which lost 39–46% of its CPU time, is never named slow in the two coordinators' logs that were read, so none of this would have moved its partition.
+
+### A mass stop
+
+Of 2,862 collectors that got SIGTERM together, 1,435 stayed registered after etcd's "too many requests". Each step of a stop now retries with random backoff for 45 s after that refusal.
+Sending the closes through the combiners' batches was tried and not kept: a simulated stop of 66 of 72 collectors took 910 commits instead of 623 (one seed). The likely cause is that both replicas close each stream, and a conflict halves a batch and is then repeated directly.
+
+### Review of the delay before a broken link counts
+
+The delay is 0 below 100 nodes, so small simulations do not exercise it. It was fixed at 30 s, the value for 3,000 nodes, for 12 collectors and 6 workers, with faults of 5 minutes and one seed:
+
+| One worker cannot reach | Settled without the delay | With it |
+|---|---|---|
+| Another worker, in one or both directions | 11–12 s | 11 s |
+| All workers but the coordinator, also with a repair for 5 of every 30 s | 11 s | 23 s |
+| All collectors | 15.5 s | 23 s |
+
+Each run moved one partition and kept all promises. Reading the code found one defect: a tick that took over 5 s reset every link's time, although the link was still reported. One such tick per 30 s prevented any exclusion. That is fixed.
