@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
@@ -23,6 +24,8 @@ const (
 	// With the limits of spills, these leave a transaction room for 25 results objects.
 	maxDeletedRunCount = 48
 	maxAddedRunCount   = 5
+	// readConcurrency is the number of run objects that a commit opens at once.
+	readConcurrency = 4
 )
 
 // runTable is one run of a batch.
@@ -149,16 +152,29 @@ func (plan *runPlan) openTables(previousBoundary int64, rewrite runRewrite) erro
 	isUnsealed := func(stored *state.Object) bool { return stored.MaxTime > sealedBefore }
 	plan.replaced = append(slices.DeleteFunc(slices.Clone(batch.Own), isUnsealed), rewrite.objects...)
 	plan.replaced = plan.replaced[:min(len(plan.replaced), maxDeletedRunCount)]
+	var sources []*state.Object
+	var sections [][]state.Section
 	for _, stored := range batch.Own {
 		isReplaced := slices.Contains(plan.replaced, stored)
-		for _, section := range stored.Sections {
-			if section.Time > previousBoundary && (section.Time <= sealedBefore || isReplaced) {
-				table, err := plan.Objects.OpenTableForScan(stored, section)
-				if err != nil {
-					return err
-				}
-				addTable(table, stored, section.Time, section.Size)
-			}
+		selected := slices.DeleteFunc(slices.Clone(stored.Sections), func(section state.Section) bool {
+			return section.Time <= previousBoundary || section.Time > sealedBefore && !isReplaced
+		})
+		if len(selected) > 0 {
+			sources, sections = append(sources, stored), append(sections, selected)
+		}
+	}
+	// After a backlog, each of many objects has a section for each of many windows.
+	tables := make([][]*sortedtable.Reader, len(sources))
+	err := platform.RunParallel(plan.Environment.Scheduler, len(sources), readConcurrency, func(index int) (err error) {
+		tables[index], err = plan.Objects.OpenTablesForScan(sources[index], sections[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for sourceIndex, stored := range sources {
+		for index, section := range sections[sourceIndex] {
+			addTable(tables[sourceIndex][index], stored, section.Time, section.Size)
 		}
 	}
 	return nil

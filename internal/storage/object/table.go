@@ -63,3 +63,36 @@ func (client *Client) OpenTableForScan(object *state.Object, section state.Secti
 	}
 	return sortedtable.OpenBytes(data)
 }
+
+// OpenTablesForScan is OpenTableForScan for several sections of object, in the order of their offsets. Sections within
+// maxPreloadBytes share one read, because each read transfers or verifies whole checksummed pages.
+func (client *Client) OpenTablesForScan(object *state.Object, sections []state.Section) ([]*sortedtable.Reader, error) {
+	tables := make([]*sortedtable.Reader, 0, len(sections))
+	for len(sections) > 0 {
+		start, end, count := sections[0].Offset, sections[0].Offset, 0
+		for ; count < len(sections) && sections[count].Offset >= end && sections[count].Offset+sections[count].Size-start <= maxPreloadBytes; count++ {
+			end = sections[count].Offset + sections[count].Size
+		}
+		if count == 0 {
+			table, err := client.OpenTableForScan(object, sections[0])
+			if err != nil {
+				return nil, err
+			}
+			tables, sections = append(tables, table), sections[1:]
+			continue
+		}
+		data, err := client.Read(object, start, end-start)
+		if err != nil {
+			return nil, err
+		}
+		for _, section := range sections[:count] {
+			table, err := sortedtable.OpenBytes(data[section.Offset-start:][:section.Size])
+			if err != nil {
+				return nil, err
+			}
+			tables = append(tables, table)
+		}
+		sections = sections[count:]
+	}
+	return tables, nil
+}
