@@ -53,6 +53,26 @@ func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
 	frozen := slices.DeleteFunc(store.listReplicas(), func(local *replica) bool {
 		return !local.getStatus().frozen || local.isUnlisted.Load()
 	})
+	// After a restart of both replicas, each would save the same records, and only one can commit. So the owner has a
+	// head start, which lasts as long as this node needs for its other streams (journal/mass-restart.md).
+	var first, last []*replica
+	for _, local := range frozen {
+		if store.isRestartedPeer(local) {
+			last = append(last, local)
+		} else {
+			first = append(first, local)
+		}
+	}
+	return cmp.Or(store.closeStreams(first, maxCopyBytes), store.closeStreams(last, maxCopyBytes))
+}
+
+// isRestartedPeer reports whether the latest poll shows an open stream whose peer is an earlier process of this node.
+func (store *Store) isRestartedPeer(local *replica) bool {
+	directive, self := local.directive.Load(), store.environment.Self.Process
+	return directive != nil && directive.Record != nil && directive.Record.Peer.ID == self.ID && directive.Record.Peer != self
+}
+
+func (store *Store) closeStreams(frozen []*replica, maxCopyBytes int64) error {
 	return platform.RunParallel(store.environment.Scheduler, len(frozen), closeConcurrency, func(index int) error {
 		err := store.closeStream(frozen[index], maxCopyBytes)
 		for attemptCount := 1; attemptCount < maxCloseAttempts && errors.Is(err, meta.ErrConflict); attemptCount++ {
