@@ -32,6 +32,8 @@ type reducerLoad struct {
 	streamCount, behindCount int
 	// hasLostStream is true for the owner of an open stream that another node reduces.
 	hasLostStream bool
+	// hasEndedBacklog is true if one of the streams that are behind has a final position.
+	hasEndedBacklog bool
 }
 
 // reducerCandidate holds what the selection needs of a node, because the loss of a zone moves thousands of streams in
@@ -117,7 +119,9 @@ func (load *reducerLoad) add(isBehind bool) {
 }
 
 func (planner *reducerPlanner) addLoad(id string, stream *state.Stream) {
-	planner.getLoad(id).add(planner.isBehind(stream))
+	load, isBehind := planner.getLoad(id), planner.isBehind(stream)
+	load.add(isBehind)
+	load.hasEndedBacklog = load.hasEndedBacklog || isBehind && stream.HasFinalPosition()
 }
 
 func (planner *reducerPlanner) isBehind(stream *state.Stream) bool {
@@ -205,8 +209,11 @@ func (planner *reducerPlanner) measureDelay(stream *state.Stream, assignment *st
 		return
 	}
 	elapsed := measureTick(planner.snapshot, planner.poll)
-	currentCount, behindCount := planner.countOtherStreams(planner.snapshot.FindReducer(stream))
-	if currentCount > behindCount {
+	id := planner.snapshot.FindReducer(stream)
+	currentCount, behindCount := planner.countOtherStreams(id)
+	// The ended stream moves instead. That backlog is finite, but a move of an open stream lasts for returnDelay.
+	waitsForEndedStream := !stream.HasFinalPosition() && planner.getLoad(id).hasEndedBacklog
+	if currentCount > behindCount && !waitsForEndedStream {
 		assignment.Lag += elapsed
 	}
 	assignment.Stall, assignment.StallRevision = assignment.Stall+elapsed, stream.Revision

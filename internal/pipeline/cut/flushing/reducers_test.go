@@ -81,3 +81,21 @@ func TestOnlyAnOpenStreamReturnsToItsOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestEndedStreamMovesInsteadOfOpenStream(t *testing.T) {
+	snapshot, poll := newLateSnapshot()
+	poll.EndUptime, snapshot.Coordinator.Latest.Uptime = time.Minute, time.Minute-state.Tick
+	snapshot.FindStream(1).EvaluatedPosition = 20
+	open := snapshot.FindStream(2)
+	ended := *open
+	ended.ID, ended.State, ended.FinalPosition = 3, state.StreamFinalized, 29
+	snapshot.Streams = append(snapshot.Streams, &ended)
+	snapshot.Coordinator.Latest.Positions[ended.ID] = ended.FinalPosition
+	for _, cut := range snapshot.Cuts {
+		cut.Positions[ended.ID] = cut.Positions[open.ID]
+	}
+	runTicks(snapshot, poll, maxLag)
+	if openID, endedID := snapshot.FindReducer(open), snapshot.FindReducer(&ended); openID != "c" || endedID != "d" {
+		t.Errorf("%s reduces the open stream and %s the ended one, expected c and d", openID, endedID)
+	}
+}
