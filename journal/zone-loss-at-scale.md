@@ -55,7 +55,7 @@ The worker of [the overload](bug-closed-streams-overload.md) had 3 GB in byte sl
 A call for digests leaves the queue when its caller times out, and returns a prefix after half of that time. Other handlers wait under timeouts of their own. The transport has no limit on their number, and does not cancel them.
 
 In the simulation of that incident, 90 s of backlog take about 4.7 minutes to become current, with no move. The former code was as slow in the first 2.5.
-Both restarted replicas copy each stream, so 9 times the usual bytes are written. Letting the peer wait for the owner was not tried.
+Both restarted replicas copy each stream, so 9 times the usual bytes are written. The peer [now waits for the owner](mass-restart.md).
 
 ## What remains
 

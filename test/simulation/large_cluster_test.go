@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 	"github.com/spanfold/spanfold/internal/testkit/verify"
@@ -56,6 +57,7 @@ type loadedCluster struct {
 	t                   *testing.T
 	collectors, workers []*machine
 	hosts               map[*machine]*simulation.Host
+	receiverLocks       map[*machine]platform.Lock
 	size                clusterSize
 	spanRate            int
 	isStopped           bool
@@ -132,6 +134,7 @@ func newLoadedCluster(t *testing.T, seed uint64, size clusterSize) *loadedCluste
 	metadataHost := created.network.AddHost(simulation.MetaAddress)
 	metadataHost.Egress.SetCapacity(hostBytesPerSecond, 1)
 	run := &loadedCluster{cluster: created, t: t, hosts: map[*machine]*simulation.Host{}, size: size, spanRate: size.spanRate}
+	run.receiverLocks = map[*machine]platform.Lock{}
 	run.workers = run.addZonedMachines(state.RoleWorker, size.workerCount)
 	run.collectors = run.addZonedMachines(state.RoleCollector, size.collectorCount)
 	return run
@@ -143,6 +146,7 @@ func (run *loadedCluster) addZonedMachines(role string, count int) []*machine {
 			id: fmt.Sprintf("%s-%03d", role, index), roles: []string{role}, zone: fmt.Sprint(index % zoneCount), disk: simulation.NewDisk(run.World),
 		}
 		run.machines, run.hosts[added] = append(run.machines, added), run.network.AddHost(added.id)
+		run.receiverLocks[added] = platform.NewLock(run.driver)
 		run.startNode(added)
 	}
 	return run.listMachines(role)
@@ -185,22 +189,33 @@ func (run *loadedCluster) generateTraffic() {
 	}
 }
 
-// sendRequest retries at random collectors until a reply is final. Each attempt first waits for its CPU time.
+// sendRequest retries at random collectors until a reply is final.
 func (run *loadedCluster) sendRequest(target *machine, spans []testSpan) {
-	// ingestSecondsPerSpan is the cost of parsing and admitting a span, which crosses no boundary of the simulator.
-	const ingestSecondsPerSpan = 8e-6
 	for index := range spans {
 		spans[index].endTime = run.Now()
 	}
 	for deadline := run.Elapsed() + recoveryTimeout; run.Elapsed() < deadline; target = drawElement(run.cluster, run.collectors...) {
-		parsed := run.driver.NewEvent()
-		run.hosts[target].CPU.Submit(float64(len(spans)*run.PayloadScale)*ingestSecondsPerSpan, parsed.Set)
-		if parsed.Wait(clientTimeout) && run.exportSpans(target, spans) {
+		if run.waitForParsing(target, len(spans)) && run.exportSpans(target, spans) {
 			return
 		}
 		run.sleep(run.DrawDuration(time.Second))
 	}
 	run.abandonedRequestCount++
+}
+
+// waitForParsing charges target for a request, also one that it then refuses. It returns false after clientTimeout.
+// The receiver has no goroutine per request, so a collector with one core parses one request at a time. The others wait
+// in their sockets, where they take no share of the CPU.
+func (run *loadedCluster) waitForParsing(target *machine, spanCount int) bool {
+	// ingestSecondsPerSpan is the cost of parsing and admitting a span, which crosses no boundary of the simulator.
+	const ingestSecondsPerSpan = 8e-6
+	deadline, lock, parsed := run.Elapsed()+clientTimeout, run.receiverLocks[target], run.driver.NewEvent()
+	if !lock.AcquireWithin(clientTimeout) {
+		return false
+	}
+	defer lock.Release()
+	run.hosts[target].CPU.Submit(float64(spanCount*run.PayloadScale)*ingestSecondsPerSpan, parsed.Set)
+	return parsed.Wait(clientTimeout) && run.Elapsed() <= deadline
 }
 
 const observationInterval = 500 * time.Millisecond
