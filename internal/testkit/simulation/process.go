@@ -128,9 +128,12 @@ func (process *Process) countOperation() {
 // Kill ends the process at once. It must not be called from one of its own goroutines.
 func (process *Process) Kill() {
 	process.isDead = true
+	caller := process.world.running
 	for _, id := range slices.Sorted(maps.Keys(process.goroutines)) {
+		process.world.running = process.goroutines[id] // Otherwise a deferred call that waits would suspend the caller.
 		process.goroutines[id].unwind()
 	}
+	process.world.running = caller
 	process.updateCPU()
 	process.host, process.pendingWork = nil, 0
 }
