@@ -90,6 +90,24 @@ func (cluster *cluster) checkMarkerFiles(snapshot *state.Snapshot, target *machi
 	return nil
 }
 
+// fileMismatchError holds the sorted paths of the files and of the catalog's copies.
+type fileMismatchError struct{ actual, expected []string }
+
+func (mismatch fileMismatchError) Error() string {
+	return fmt.Sprintf("files are %v, expected %v", mismatch.actual, mismatch.expected)
+}
+
+// isOnlyNewGarbage reports whether current is only about unlisted files that were not unlisted at earlier.
+func isOnlyNewGarbage(earlier, current error) bool {
+	before, _ := errors.AsType[fileMismatchError](earlier)
+	after, isMismatch := errors.AsType[fileMismatchError](current)
+	isMissing := func(path string) bool { return !slices.Contains(after.actual, path) }
+	isOldGarbage := func(path string) bool {
+		return !slices.Contains(after.expected, path) && slices.Contains(before.actual, path) && !slices.Contains(before.expected, path)
+	}
+	return isMismatch && before.actual != nil && !slices.ContainsFunc(after.expected, isMissing) && !slices.ContainsFunc(after.actual, isOldGarbage)
+}
+
 // checkNoGarbage fails unless the files are exactly the catalog's copies, and no fault has left records behind.
 func (cluster *cluster) checkNoGarbage() error {
 	snapshot := cluster.readSnapshot()
@@ -124,7 +142,7 @@ func (cluster *cluster) checkNoGarbage() error {
 	}
 	slices.Sort(actual)
 	if slices.Sort(expected); !slices.Equal(actual, expected) {
-		return fmt.Errorf("files are %v, expected %v", actual, expected)
+		return fileMismatchError{actual, expected}
 	}
 	if limit := 3 * len(cluster.listMachines(state.RoleCollector)); len(snapshot.Streams) > limit || len(snapshot.Outputs) > 0 {
 		return fmt.Errorf("%d streams and %d outputs remain, expected at most %d and 0", len(snapshot.Streams), len(snapshot.Outputs), limit)
@@ -159,7 +177,18 @@ func (cluster *cluster) waitUntilNoGarbage() bool {
 			return false
 		}
 	}
-	return cluster.waitUntil(recoveryTimeout, cluster.checkNoGarbage)
+	// The partitions compact in turn over 5 minutes, so with many of them some always has new garbage. The timeout
+	// therefore starts once more if no copy is missing, and all garbage is less than a minute old.
+	var earlier, current error
+	earlierTime := cluster.Elapsed() + recoveryTimeout - time.Minute
+	return cluster.waitUntil(recoveryTimeout, func() error {
+		if current = cluster.checkNoGarbage(); cluster.Elapsed() <= earlierTime {
+			earlier = current
+		} else if cluster.Elapsed() >= earlierTime+time.Minute-time.Second && isOnlyNewGarbage(earlier, current) {
+			return nil
+		}
+		return current
+	}) && (current == nil || cluster.waitUntil(recoveryTimeout, cluster.checkNoGarbage))
 }
 
 // checkPromises waits for the clients, the faults and the last seal, and then checks the history.
