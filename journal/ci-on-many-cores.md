@@ -26,3 +26,10 @@ The expected time is the build plus the longest job.
 |---|---|
 | All four phases at once | The unit tests and the million spans are both CPU-bound, and would compete with nodes that have 3 s timeouts. Not tried |
 | Splitting the simulation among processes | About half of its top-level tests run in sequence, so it seemed the longest job. It took 265 s and 15 minutes of CPU time at `nice 19` on 32 busy cores, and no test over 31 s |
+
+## Simulation tests in parallel
+
+The simulation took 11 to 20 minutes, often on one or two cores. Only the seeds of a test ran in parallel, and many tests have few seeds.
+With the tests themselves parallel, the package needs about 45 core-minutes, and under 5 minutes on 12 cores. The tests of defects stay sequential, because a defect is global.
+
+A seed could also run forever. While a killed process unwound, reduce's deferred wait for its workers suspended the goroutine of the fault instead. That wait now ends at once.

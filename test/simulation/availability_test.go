@@ -73,7 +73,10 @@ func runSingleFault(cluster *cluster) {
 }
 
 // TestIngestAndSealingContinueDuringSingleFault measures the pauses while the fault still lasts.
-func TestIngestAndSealingContinueDuringSingleFault(t *testing.T) { runSeeds(t, runSingleFault) }
+func TestIngestAndSealingContinueDuringSingleFault(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runSingleFault)
+}
 
 func runDoubleDiskLoss(cluster *cluster) {
 	for range 2 {
@@ -118,5 +121,6 @@ func runDoubleDiskLoss(cluster *cluster) {
 }
 
 func TestLossOfBothCopiesNeedsAnOperator(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, runDoubleDiskLoss)
 }

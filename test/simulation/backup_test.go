@@ -189,4 +189,7 @@ func runRepeatedRestores(cluster *cluster) {
 	cluster.failures = append(cluster.failures, run.checkWindows(), run.checkResults())
 }
 
-func TestRestoredClusterSealsOnlyExactWindows(t *testing.T) { runSeedRange(t, 3, runRepeatedRestores) }
+func TestRestoredClusterSealsOnlyExactWindows(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, 3, runRepeatedRestores)
+}

@@ -65,4 +65,7 @@ func runBackupUpdateAfterLoss(cluster *cluster) {
 	}
 }
 
-func TestBackupFromBeforeLossIsNotUpdated(t *testing.T) { runSeedRange(t, 2, runBackupUpdateAfterLoss) }
+func TestBackupFromBeforeLossIsNotUpdated(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, 2, runBackupUpdateAfterLoss)
+}

@@ -117,6 +117,7 @@ func (cluster *cluster) checkUploaded() error {
 }
 
 func TestPromisesHoldWithUnreliableObjectStorage(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/8, 1), func(cluster *cluster) {
 		cluster.startBucket(drawElement(cluster, time.Second, 5*time.Second, 20*time.Second))
 		cluster.bucket.failureRate = 0.2

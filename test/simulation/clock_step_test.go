@@ -34,6 +34,7 @@ func (cluster *cluster) checkRuleChangeIsPrompt(t *testing.T, now time.Time) {
 }
 
 func TestWrongClocksOfAllNodesLoseNothing(t *testing.T) {
+	t.Parallel()
 	for name, setOffset := range map[string]func(*cluster, time.Duration){
 		"running": (*cluster).setClockOffset, "restarted": (*cluster).restartWithClockOffset,
 	} {

@@ -14,6 +14,7 @@ import (
 var combinedSize = clusterSize{collectorCount: 18, workerCount: 6, spanRate: 240}
 
 func TestPromisesHoldWithCombiners(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/4, 1), func(cluster *cluster) {
 		for len(cluster.listMachines(state.RoleCollector)) < state.MinCombinedCollectors+2 {
 			cluster.addMachine(state.RoleCollector)

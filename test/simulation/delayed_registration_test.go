@@ -12,6 +12,7 @@ import (
 // A paused combiner commits the registrations that it has received when it resumes. None may restore the record of a
 // stream that was used and deleted meanwhile (journal/bug-delayed-stream-registration.md).
 func TestResumedCombinerRestoresNoDeletedStream(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/50, 1), func(cluster *cluster) {
 		const pauseDuration = 15 * time.Second
 		cluster.separateRoles()

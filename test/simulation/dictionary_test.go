@@ -49,6 +49,7 @@ func TestFailedAppendLeavesNoValuesForLaterRecords(t *testing.T) {
 
 // Even seeds finalize a stream, and odd ones close it.
 func TestStreamThatIsReducedWithinAChainSurvivesFaults(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(cluster *cluster, owner, peer *machine){
 		"owner restarts": func(cluster *cluster, owner, _ *machine) {
 			owner.killNode()

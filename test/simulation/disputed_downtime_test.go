@@ -109,6 +109,7 @@ func TestCorrectionOfClocksLeavesOnlyTheRealDowntime(t *testing.T) {
 }
 
 func TestCorrectionOfClocksRemovesFalseOutageFromSealedWindows(t *testing.T) {
+	t.Parallel()
 	for _, clockOffset := range []time.Duration{90 * time.Second, oneDay} {
 		t.Run(clockOffset.String(), func(t *testing.T) {
 			runScenario(t, func(cluster *cluster) {
@@ -131,6 +132,7 @@ func TestCorrectionOfClocksRemovesFalseOutageFromSealedWindows(t *testing.T) {
 
 // See journal/bug-slow-clock-erases-outage.md. The slow clock is among the minority that answers a new coordinator.
 func TestOneSlowClockErasesNoDisputedOutage(t *testing.T) {
+	t.Parallel()
 	for name, minorityDuration := range map[string]time.Duration{"in the dispute": 20 * time.Second, "as it lapses": 90 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(cluster *cluster) {

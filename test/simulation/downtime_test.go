@@ -42,6 +42,7 @@ func (cluster *cluster) expectCurrentTime(name string, actual int64, tolerance t
 }
 
 func TestRuleChangeAfterDowntimeUsesCurrentTime(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 		for index, restart := range partialRestarts {
@@ -64,6 +65,7 @@ func TestRuleChangeAfterDowntimeUsesCurrentTime(t *testing.T) {
 }
 
 func TestGapOfRestoreAfterDowntimeEndsAtCurrentTime(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 		files, err := cluster.saveBackup()

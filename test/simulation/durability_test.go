@@ -46,5 +46,6 @@ func runPowerLossAtAcknowledgment(cluster *cluster) {
 }
 
 func TestAcknowledgedSpanSurvivesPowerLossAndLostDisk(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, runPowerLossAtAcknowledgment)
 }

@@ -82,6 +82,7 @@ func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
 }
 
 func TestEmptiedDiskIsNoReplicaOfStream(t *testing.T) {
+	t.Parallel()
 	for _, isRemovedFirst := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) { runEmptiedReplica(cluster, isRemovedFirst) })
 	}
@@ -123,12 +124,14 @@ func checkStreamEnd(cluster *cluster, run *lossRun, sendTime int64, isRolledBack
 }
 
 func TestRolledBackDiskIsNoReplicaOfStream(t *testing.T) {
+	t.Parallel()
 	for _, isRemovedFirst := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) { runRestartedReplica(cluster, true, isRemovedFirst) })
 	}
 }
 
 func TestIntactReplicaEndsStreamWithoutLoss(t *testing.T) {
+	t.Parallel()
 	for _, isRemovedFirst := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) { runRestartedReplica(cluster, false, isRemovedFirst) })
 	}
@@ -136,6 +139,7 @@ func TestIntactReplicaEndsStreamWithoutLoss(t *testing.T) {
 
 // See journal/bug-replicas-intact-trusts-later-restart.md.
 func TestReplicasIntactDoesNotCoverLaterRestart(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		run := startLossRun(cluster)
 		owner, peer := run.pair[0], run.pair[1]
@@ -152,6 +156,7 @@ func TestReplicasIntactDoesNotCoverLaterRestart(t *testing.T) {
 }
 
 func TestReplicasIntactWaitsForStartingReplica(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		run := startLossRun(cluster)
 		owner, peer := run.pair[0], run.pair[1]
@@ -183,6 +188,7 @@ func replaceRemovedPeer(cluster *cluster, isRolledBack bool) (run *lossRun, send
 
 // See journal/bug-replaced-node-blocks-repeated-removal.md.
 func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
+	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) {
 			run, sendTime := replaceRemovedPeer(cluster, isRolledBack)
@@ -201,6 +207,7 @@ func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
 }
 
 func TestBothFlagsAcceptLossBesideReplacement(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		run, sendTime := replaceRemovedPeer(cluster, false)
 		peer := run.pair[1]
@@ -214,6 +221,7 @@ func TestBothFlagsAcceptLossBesideReplacement(t *testing.T) {
 }
 
 func TestEpochRevealsRolledBackDisk(t *testing.T) {
+	t.Parallel()
 	for _, isPeerEmptied := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) {
 			run := startLossRun(cluster)
@@ -237,6 +245,7 @@ func TestEpochRevealsRolledBackDisk(t *testing.T) {
 }
 
 func TestEpochAdvancesInShortProcess(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		owner := startLossRun(cluster).pair[0]
 		owner.killNode()
@@ -256,6 +265,7 @@ func TestEpochAdvancesInShortProcess(t *testing.T) {
 
 // No operator takes part, and the disks equal those after a power loss that has destroyed one disk of an idle pair.
 func TestRolledBackDiskDoesNotEndStreamOfEmptiedDisk(t *testing.T) {
+	t.Parallel()
 	var violation error
 	failures := newCluster(1).runToCompletion(func(cluster *cluster) {
 		run := startLossRun(cluster)
@@ -301,6 +311,7 @@ func runEmptiedHolder(cluster *cluster, isRemovedFirst bool) {
 }
 
 func TestEmptiedDiskIsNoHolderOfObject(t *testing.T) {
+	t.Parallel()
 	for _, isRemovedFirst := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) { runEmptiedHolder(cluster, isRemovedFirst) })
 	}

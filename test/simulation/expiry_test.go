@@ -174,6 +174,7 @@ func TestSingleSpanDoesNotDelayUploadOfKeptTraces(t *testing.T) {
 }
 
 func TestAgeOfResultsCountsFromTheirSeal(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		cluster.retention.ResultRetention = 2 * time.Minute
 		run := startSettlingRun(cluster, maxFaultSettleDelay)

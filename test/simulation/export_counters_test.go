@@ -138,6 +138,7 @@ func (run *exportRun) waitUntilCountersAreExact() {
 }
 
 func TestCountersAreExactUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+3)/4, func(cluster *cluster) {
 		if cluster.DrawChance(0.5) {
 			cluster.largeRules.LargeRuleBytes = 1 // Every window is read from shards.

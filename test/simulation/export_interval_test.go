@@ -45,5 +45,6 @@ func runShortenedInterval(cluster *cluster) {
 }
 
 func TestSeriesEndsAtTheFirstWindowOfShorterInterval(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, runShortenedInterval)
 }

@@ -120,14 +120,17 @@ func runStalledLargeExport(extraStallDuration time.Duration, expiresBacklog bool
 }
 
 func TestLargeRuleDelaysOnlyItsOwnRemoteWrite(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+49)/50, runStalledLargeExport(0, false))
 }
 
 func TestLargeRuleLosesNoSealedSampleAfterAnHour(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, runStalledLargeExport(export.MaxLead+12*time.Minute, false))
 }
 
 // The backend refuses the stalled samples for good once any series is an hour ahead of them.
 func TestLargeRuleSkipsOnlyItsOwnOldSamples(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, runStalledLargeExport(0, true))
 }

@@ -42,6 +42,7 @@ func runForwardingWithMissingPair(cluster *cluster) {
 }
 
 func TestStatusIsForwardedAgainAfterMissingStreamReturns(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+99)/100, runForwardingWithMissingPair)
 }
 

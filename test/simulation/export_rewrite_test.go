@@ -8,6 +8,7 @@ import (
 )
 
 func TestFinalStatusIsForwardedForBlockThatIsDueForSplit(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		run.isStopped = true

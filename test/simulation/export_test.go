@@ -166,6 +166,7 @@ func runExportUnderFaults(cluster *cluster) {
 }
 
 func TestExportsAreExactUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+3)/4, runExportUnderFaults)
 }
 
@@ -301,6 +302,7 @@ func startOutageRun(cluster *cluster, outageDuration, retention time.Duration) *
 }
 
 func TestExportsDuringOutageOfBackend(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]func(*cluster){
 		"everything arrives after 70 minutes": func(cluster *cluster) {
 			cluster.startBucket(10 * time.Minute)

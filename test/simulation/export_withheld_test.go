@@ -14,6 +14,7 @@ import (
 )
 
 func TestRemoteWriteOmitsWithheldWindows(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, func(cluster *cluster) {
 		backend := cluster.addExportBackend()
 		backend.counters, backend.maxCounterSeries = map[string][]prompb.Sample{}, 1000

@@ -60,10 +60,12 @@ func runFinalization(cluster *cluster, affectSurvivor func(*machine, state.Strea
 }
 
 func TestFinalizedStreamIsReducedFromOneReplica(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 3, func(cluster *cluster) { runFinalization(cluster, func(*machine, state.StreamID) {}) })
 }
 
 func TestShutdownClosesFinalizedStream(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 3, func(cluster *cluster) {
 		runFinalization(cluster, func(survivor *machine, id state.StreamID) {
 			survivor.process.Go(survivor.node.Stop)
@@ -75,6 +77,7 @@ func TestShutdownClosesFinalizedStream(t *testing.T) {
 }
 
 func TestFinalizedStreamIsReadAtItsReplicasNewAddress(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 3, func(cluster *cluster) {
 		runFinalization(cluster, func(survivor *machine, id state.StreamID) {
 			// A stream that is still open needs the dead collector once the survivor has restarted, and blocks all releases.

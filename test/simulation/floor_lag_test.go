@@ -10,6 +10,7 @@ import (
 
 // See journal/bug-confirmed-clocks-shorten-lateness.md. In each case the wrong clocks win the vote.
 func TestConfirmedWrongClocksShortenNoLateness(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		downtime, clockOffset time.Duration
 		countsDelays          bool

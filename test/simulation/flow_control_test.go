@@ -74,6 +74,7 @@ func runStalledStep(t *testing.T, cluster *cluster, step state.Kind) {
 }
 
 func TestStalledStepThrottlesCollectors(t *testing.T) {
+	t.Parallel()
 	for _, step := range []state.Kind{state.KindDecide, state.KindStore, state.KindMerge} {
 		t.Run(string(step), func(t *testing.T) {
 			runScenario(t, func(cluster *cluster) { runStalledStep(t, cluster, step) }, setShortTimeouts)
@@ -83,6 +84,7 @@ func TestStalledStepThrottlesCollectors(t *testing.T) {
 
 // The first cut after the outage is beyond the window, and the backlog is older than the age at which collectors refuse.
 func TestWindowOpensAfterMetadataOutage(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 4, func(cluster *cluster) {
 		const outageDuration = 220 * time.Second
 		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
@@ -139,6 +141,7 @@ func TestSealingAfterOutageWaitsOnlyForRequests(t *testing.T) {
 
 // Without a rule set no window settles, so merge makes no progress.
 func TestWindowStaysOpenWithoutRules(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 		cluster.startPinnedClient(cluster.machines[0], 4*time.Minute, 5*time.Second, 0)

@@ -154,6 +154,7 @@ func TestSearchMarksPendingAndIncompleteTraces(t *testing.T) {
 
 // TestReturningTracesUnderFaults sends the roots of traces around the time at which decide forgets their other spans.
 func TestReturningTracesUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/16, 1), func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)

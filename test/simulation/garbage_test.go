@@ -9,6 +9,7 @@ import (
 
 // A real node refuses another node's directory. The simulated ones have no ID file, so this tests garbage collection alone.
 func TestExchangedDisksLoseNoObject(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, func(cluster *cluster) {
 		cluster.addMachine(state.RoleWorker) // With four workers, both copies of an object can be on unlisted ones.
 		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)

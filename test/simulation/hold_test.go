@@ -20,6 +20,7 @@ func checkWithLongestHold(t *testing.T, seed uint64, scenario func(*cluster)) {
 
 // startTraffic sends errors in the last second of the hold, and the history check requires their traces to be whole.
 func TestPromisesHoldWithLongestHold(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			checkWithLongestHold(t, seed, func(cluster *cluster) {

@@ -33,6 +33,7 @@ func (cluster *cluster) startIsolation(target *machine, duration time.Duration) 
 }
 
 func TestOnlyOutagesOfAllCollectorsStayWithSealedWindows(t *testing.T) {
+	t.Parallel()
 	const duration = 3 * time.Minute
 	stopMachines := func(cluster *cluster, targets ...*machine) {
 		for _, target := range targets {
@@ -91,6 +92,7 @@ func TestOnlyOutagesOfAllCollectorsStayWithSealedWindows(t *testing.T) {
 }
 
 func TestRefusalWarnsUntilRetriesAreMerged(t *testing.T) {
+	t.Parallel()
 	runWithCustomers(t, 2, 1, func(cluster *cluster) {
 		cluster.addMachine(state.RoleCollector)
 		cluster.sleep(2 * time.Minute)
@@ -119,6 +121,7 @@ func TestRefusalWarnsUntilRetriesAreMerged(t *testing.T) {
 }
 
 func TestSpansOfNextYearCauseNoWarning(t *testing.T) {
+	t.Parallel()
 	runWithCustomers(t, 2, 1, func(cluster *cluster) {
 		var spans []testSpan
 		for index := range time.Duration(2100) {
@@ -136,6 +139,7 @@ func TestSpansOfNextYearCauseNoWarning(t *testing.T) {
 }
 
 func TestStartOrderAfterDowntimeChangesNothing(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ firstDelay, otherDelay, clientOffset time.Duration }{
 		"workers first":            {20 * time.Second, 20 * time.Second, 0},
 		"workers long before":      {4 * time.Minute, 4 * time.Minute, 0},

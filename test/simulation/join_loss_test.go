@@ -38,6 +38,7 @@ func (cluster *cluster) checkJoinedTotals(firstExpected int64) error {
 }
 
 func TestRulesAcrossSpansContinueAfterLosses(t *testing.T) {
+	t.Parallel()
 	for name, runLoss := range map[string]func(*cluster){
 		"two workers": runLossOfTwoWorkers,
 		"metadata":    func(cluster *cluster) { rollBackAcrossCompaction(cluster, func() {}) },

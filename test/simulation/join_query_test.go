@@ -83,6 +83,7 @@ func TestPreviewJoinsStoredTraces(t *testing.T) {
 
 // When missing streams return, their windows are whole for other rules before they are joined again.
 func TestWithheldWindowsSettleAgainForRulesAcrossSpans(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		cluster.startWithRuleFile(`groups: [{name: joins, rules: [{record: joined, join_windows: 1, expr: '{ trace:spanCount > 0 } | count_over_time()'}]}]`)

@@ -35,6 +35,7 @@ func (cluster *cluster) drawJoinRules() (groups []string) {
 }
 
 func TestRulesAcrossSpansAreExactUnderOverlappingFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+3)/4, func(cluster *cluster) {
 		cluster.drawExtraRules = cluster.drawJoinRules
 		runOverlappingFaults(cluster)
@@ -43,6 +44,7 @@ func TestRulesAcrossSpansAreExactUnderOverlappingFaults(t *testing.T) {
 
 // Without faults no span is in doubt, so the check is exact in every row.
 func TestRulesAcrossSpansAreExactThroughRollouts(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+9)/10, func(cluster *cluster) {
 		cluster.drawExtraRules = cluster.drawJoinRules
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
@@ -57,6 +59,7 @@ func TestRulesAcrossSpansAreExactThroughRollouts(t *testing.T) {
 
 // A rule becomes one across spans and back, so its series move between the main export and a lane.
 func TestExportsOfRulesAcrossSpansAreExactUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, (*seedCount+9)/10, func(cluster *cluster) {
 		cluster.drawExportFilter = func() string { return drawElement(cluster, "", " && trace:spanCount = 1", " && parent:name = nil") }
 		runExportUnderFaults(cluster)
@@ -64,6 +67,7 @@ func TestExportsOfRulesAcrossSpansAreExactUnderFaults(t *testing.T) {
 }
 
 func TestCountersOfRulesAcrossSpansCountEachWindowOnce(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 3, func(cluster *cluster) {
 		cluster.drawExportFilter = func() string { return " && trace:spanCount = 1" }
 		run := startCounterRun(cluster, 1000)

@@ -14,11 +14,13 @@ import (
 )
 
 func TestCachedRowsOfLargeWindowsFollowLateSpans(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/25, 1), withLargeRules(addCacheComparison(runLateSpans)))
 }
 
 // The rows of each partition exceed the size of a worker's response.
 func TestLargeWindowWithManyGroupsIsStreamed(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, withLargeRules(func(cluster *cluster) {
 		const content = `groups: [{name: wide, rules: [{record: wide, expr: '{} | quantile_over_time(duration, 0.5) by (span.customer, concat(name, "%s") as padding)'}]}]`
 		cluster.waitUntil(recoveryTimeout, func() error {

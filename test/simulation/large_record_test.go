@@ -56,6 +56,7 @@ func TestLargeRecordIsReleasedInParts(t *testing.T) {
 }
 
 func TestDeferredWindowsShareValues(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 		cluster.sleep(10 * time.Second)

@@ -211,6 +211,7 @@ func runAbandonment(cluster *cluster) {
 }
 
 func TestLargeRules(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]func(*cluster){
 		"queries": runQueriesDuringLargeMerges, "faults": runLargeRulesUnderFaults, "abandonment": runAbandonment,
 		"stall":        runStalledLargeMerges,

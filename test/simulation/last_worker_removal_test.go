@@ -10,6 +10,7 @@ import (
 )
 
 func TestLastWorkerRemovesOnlyStoppedNodes(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		run.isStopped = true

@@ -9,6 +9,7 @@ import (
 )
 
 func TestLastWorkerReportsWhichNodesAreLive(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		run.isStopped = true

@@ -51,6 +51,7 @@ func runLateRoot(t *testing.T, startsAfterLoss bool) {
 }
 
 func TestLateRootKeepsIntactSpansAfterLossOfSummary(t *testing.T) {
+	t.Parallel()
 	runLateRoot(t, false)
 	runLateRoot(t, true)
 }

@@ -48,5 +48,6 @@ func runLongFaults(cluster *cluster) {
 }
 
 func TestPromisesHoldUnderLongFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/25, 1), runLongFaults)
 }

@@ -134,6 +134,7 @@ func runUpgradeWithLongLabels(cluster *cluster) {
 }
 
 func TestLongLabelsOfEarlierReleaseJoinTheirGroups(t *testing.T) {
+	t.Parallel()
 	t.Run("runs", func(t *testing.T) { runSeedRange(t, 3, runUpgradeWithLongLabels) })
 	t.Run("shards", func(t *testing.T) { runSeedRange(t, 4, withLargeRules(runUpgradeWithLongLabels)) })
 }

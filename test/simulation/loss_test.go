@@ -171,6 +171,7 @@ func runRemovalOfRunningPair(cluster *cluster) {
 }
 
 func TestRemovedCollectorsAcknowledgeOnlyPartialWindows(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/25, 1), runRemovalOfRunningPair)
 }
 
@@ -214,6 +215,7 @@ func runRecoveryFromStaleLog(cluster *cluster) {
 }
 
 func TestRecoveryFromStaleLogSealsOnlyExactWindows(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/16, 1), runRecoveryFromStaleLog)
 }
 
@@ -249,4 +251,7 @@ func runLongQuorumLoss(cluster *cluster) {
 	}
 }
 
-func TestCollectorRefusesBeyondBoundOfLatestPoll(t *testing.T) { runSeedRange(t, 2, runLongQuorumLoss) }
+func TestCollectorRefusesBeyondBoundOfLatestPoll(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, 2, runLongQuorumLoss)
+}

@@ -41,5 +41,6 @@ func runLossOfArchive(cluster *cluster, sendOtherSpans func()) {
 }
 
 func TestIntactTraceIsFoundAfterLossOfItsSummary(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(cluster *cluster) { runLossOfArchive(cluster, func() {}) })
 }

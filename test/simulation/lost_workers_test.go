@@ -65,5 +65,6 @@ func runLossOfTwoWorkers(cluster *cluster) {
 }
 
 func TestClusterContinuesAfterAcceptedLossOfTwoWorkers(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/25, 1), runLossOfTwoWorkers)
 }

@@ -69,6 +69,7 @@ func runIdleCluster(t *testing.T, workerCount int, scenario func(*loadedCluster)
 
 // If each worker read the catalog, a change would cost as many catalogs as there are workers.
 func TestWorkerChangeReadsCatalogAboutOnce(t *testing.T) {
+	t.Parallel()
 	const (
 		period = 30 * time.Second
 		// maxCatalogCount allows for the audits that a change causes, a periodic one, and the partitions that move.
@@ -247,6 +248,7 @@ func measureWorkerFailure(t *testing.T, size clusterSize, history scalerun.Catal
 }
 
 func TestCatalogOfFullRetentionDoesNotDelayFailover(t *testing.T) {
+	t.Parallel()
 	if !*hasFullRetention {
 		t.Skip("it needs -full-retention")
 	}

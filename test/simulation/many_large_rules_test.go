@@ -48,6 +48,7 @@ func runManyGrowingRules(cluster *cluster, options merge.LargeRuleOptions, inter
 }
 
 func TestSharedRunsOfManyRulesAreBounded(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		options        merge.LargeRuleOptions
 		interval       time.Duration

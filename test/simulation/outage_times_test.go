@@ -77,6 +77,7 @@ func TestRestartWithoutQuorumRecordsOnlyItsOwnOutage(t *testing.T) {
 }
 
 func TestGradualStartRecordsTheOutage(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{35 * time.Second, 100 * time.Second} {
 		t.Run(downtime.String(), func(t *testing.T) {
 			runScenario(t, func(cluster *cluster) {

@@ -65,6 +65,7 @@ func runCardinalityOverflow(cluster *cluster, restartsCollector bool) {
 }
 
 func TestSpansOverBudgetAreStored(t *testing.T) {
+	t.Parallel()
 	for _, restartsCollector := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restartsCollector), func(t *testing.T) {
 			runSeedRange(t, 2, func(cluster *cluster) { runCardinalityOverflow(cluster, restartsCollector) })
@@ -93,6 +94,7 @@ func (cluster *cluster) restartCollectorWithBacklog(collector *machine, areRuleS
 
 // After a needless move, both nodes may reduce the stream, and the second pass then lacks the overflows of the first.
 func TestRestartedCollectorKeepsItsStreamsUnlessRulesAreUnreadable(t *testing.T) {
+	t.Parallel()
 	for _, areRuleSetsUnreadable := range []bool{false, true} {
 		t.Run(fmt.Sprint("unreadable=", areRuleSetsUnreadable), func(t *testing.T) {
 			runScenario(t, func(cluster *cluster) {

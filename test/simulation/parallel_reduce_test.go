@@ -18,15 +18,18 @@ func runWithReduceWorkers(scenario func(*cluster)) func(*cluster) {
 }
 
 func TestParallelReduceKeepsPromisesUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, min(*seedCount, 8), runWithReduceWorkers(runOverlappingFaults))
 }
 
 func TestParallelReduceStoresSpansOverBudget(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, runWithReduceWorkers(func(cluster *cluster) { runCardinalityOverflow(cluster, false) }))
 }
 
 // The first span makes the estimates plan chunks of many bytes and few spans, so the workers must stop early.
 func TestParallelReduceRepeatsDiscardedChunks(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, runWithReduceWorkers(func(cluster *cluster) {
 		ruleFile := "groups:\n- name: a\n  rules:\n"
 		for index := range 100 {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestSpansAreReadableFromFiveSecondsAfterTheirAcknowledgment(t *testing.T) {
+	t.Parallel()
 	runSettlingSeeds(t, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		run.isStopped = true

@@ -60,6 +60,7 @@ func blockStep(step state.Kind) groupFault {
 }
 
 func TestFailedWorkerLosesItsPartitionsInTime(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		inject             groupFault
 		isLeader           bool
@@ -152,6 +153,7 @@ func TestReturningWorkerFollowsBeforeItServes(t *testing.T) {
 }
 
 func TestTicksWaitForNoSlowNode(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]groupFault{"paused": pauseGroup, "cut off": isolateGroup} {
 		t.Run(name, func(t *testing.T) {
 			runPlacementScenario(t, func(cluster *cluster, _, other *machine) {
@@ -194,6 +196,7 @@ func countMaxPartitions(record *state.Coordinator) (maxCount int) {
 }
 
 func TestPartitionsLeaveACutOffZoneOnceAndReturnByFollowing(t *testing.T) {
+	t.Parallel()
 	for _, includesLeader := range []bool{false, true} {
 		t.Run(fmt.Sprint("includes_leader=", includesLeader), func(t *testing.T) {
 			t.Parallel()

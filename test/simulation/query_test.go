@@ -70,6 +70,7 @@ func runWithCustomers(t *testing.T, customerCount, maxSpanCount int, check func(
 }
 
 func TestQuerySelectsGroupsByLabelAndRank(t *testing.T) {
+	t.Parallel()
 	runWithCustomers(t, 13, 13, func(cluster *cluster) {
 		for _, expectedState := range []string{api.StatePartial, api.StateSealed} {
 			cluster.waitUntil(recoveryTimeout, func() error { return cluster.checkSelections(expectedState) })
@@ -78,6 +79,7 @@ func TestQuerySelectsGroupsByLabelAndRank(t *testing.T) {
 }
 
 func TestSlowExportOutlivesTheSealOfItsWindow(t *testing.T) {
+	t.Parallel()
 	const expectedRowCount = 15000 // Enough for runs that are not read in one call.
 	runWithCustomers(t, expectedRowCount+1, 1, func(cluster *cluster) {
 		exportRows := func(delay time.Duration) error {

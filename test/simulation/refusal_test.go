@@ -65,6 +65,7 @@ func (cluster *cluster) compareAdmittedSpanCount(expected uint64) error {
 }
 
 func TestRefusedSpansStayAdmissible(t *testing.T) {
+	t.Parallel()
 	const refusalDuration = 3 * time.Minute
 	fillDisks := func(cluster *cluster, targets ...*machine) {
 		for _, target := range targets {

@@ -21,6 +21,7 @@ func setRelayedPartitionCount(settings *state.Settings) {
 
 // With over 12 collectors there are two relays.
 func TestPromisesHoldWithRelaysUnderOverlappingFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/25, 1); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

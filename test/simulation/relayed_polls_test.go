@@ -23,6 +23,7 @@ func (cluster *cluster) enableRelayedPolls(collectorCount int) {
 }
 
 func TestPromisesHoldWithRelayedPolls(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/4, 1), func(cluster *cluster) {
 		cluster.enableRelayedPolls(drawElement(cluster, 2, state.MinCombinedCollectors+2))
 		runOverlappingFaults(cluster)
@@ -31,6 +32,7 @@ func TestPromisesHoldWithRelayedPolls(t *testing.T) {
 
 // Both replicas of a stream may have the same relay. Its broken links are no evidence that the coordinator is isolated.
 func TestCoordinatorRemainsAfterRelayLosesItsCollectors(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 4, func(cluster *cluster) {
 		cluster.enableRelayedPolls(12)
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)

@@ -53,6 +53,7 @@ func runRestoreAfterClockStep(t *testing.T, stepClocks func(*cluster, time.Durat
 }
 
 func TestRestoreAfterClockStepOfCollector(t *testing.T) {
+	t.Parallel()
 	stepCollector := func(cluster *cluster, step time.Duration) {
 		cluster.listMachines(state.RoleCollector)[0].process.ClockOffset = step
 	}
@@ -63,11 +64,13 @@ func TestRestoreAfterClockStepOfCollector(t *testing.T) {
 
 // A step of most clocks may be a correction, so it admits any time, and nothing tells the new cluster about it.
 func TestRestoreAfterClockStepOfMostNodes(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, runRestoreAfterClockStep(t, (*cluster).setClockOffset))
 }
 
 // After a restart, the same step cannot be told from downtime, after which every cluster must admit the clocks' time.
 func TestRestoreAfterRestartWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, runRestoreAfterClockStep(t, func(cluster *cluster, step time.Duration) {
 		for _, target := range cluster.machines {
 			target.killNode()

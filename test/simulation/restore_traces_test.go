@@ -45,6 +45,7 @@ func TestRestoredTraceInMemoryKeepsLaterSpans(t *testing.T) {
 }
 
 func TestSpanStoredBeforeRestoreOutlivesSpanRetention(t *testing.T) {
+	t.Parallel()
 	for name, restoreDelay := range map[string]time.Duration{"in memory": time.Minute, "evicted": 6 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			runRestoreOfActiveTrace(t, restoreDelay, func(cluster *cluster) {

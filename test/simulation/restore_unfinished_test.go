@@ -83,6 +83,7 @@ func (restore interruptedRestore) checkTrace(t *testing.T, id pcommon.TraceID, e
 }
 
 func TestUnfinishedRestoreFoldsNoSpanOfErrorTrace(t *testing.T) {
+	t.Parallel()
 	for name, sendSpans := range map[string]func(interruptedRestore){
 		"in the first seconds": func(restore interruptedRestore) {
 			restore.sendHealthyChildren(wholeTraceID)

@@ -53,6 +53,7 @@ func (cluster *cluster) checkOnlyOutageWarning() error {
 
 // Without workers the stored cluster time stops, and the query node's own clock may be wrong.
 func TestResultsReportAStallWhateverTheClockOfTheQueryNode(t *testing.T) {
+	t.Parallel()
 	for _, clockOffset := range []time.Duration{0, time.Hour, -time.Hour} {
 		runWithCustomers(t, 2, 1, func(cluster *cluster) {
 			cluster.queryMachine.process.ClockOffset = clockOffset
@@ -84,6 +85,7 @@ func TestResultsReportAStallWhateverTheClockOfTheQueryNode(t *testing.T) {
 }
 
 func TestResultsWarnAboutIncompleteInput(t *testing.T) {
+	t.Parallel()
 	runWithCustomers(t, 2, 1, func(cluster *cluster) {
 		start := cluster.Now()
 		sinceStart := api.ResultQuery{Start: new(start.Unix())}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestClockStepDeletesNothingEarly(t *testing.T) {
+	t.Parallel()
 	retention := state.Retention{TraceRetention: 12 * time.Minute, SpanRetention: 12 * time.Minute, ResultRetention: 12 * time.Minute}
 	for _, hasBucket := range []bool{false, true} {
 		for _, step := range []time.Duration{-20 * time.Minute, 20 * time.Minute} {

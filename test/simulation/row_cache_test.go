@@ -119,6 +119,7 @@ func runLateSpans(cluster *cluster) {
 }
 
 func TestCachedRowsEqualUncachedRows(t *testing.T) {
+	t.Parallel()
 	for _, scenario := range []struct {
 		name      string
 		run       func(*cluster)

@@ -66,6 +66,7 @@ func (run *errorTraceRun) checkTracesAreStoredOnce(t *testing.T, firstLostIndex 
 }
 
 func TestAdoptionStoresEachSpanOnce(t *testing.T) {
+	t.Parallel()
 	// Each function runs in the writes that recoverFromLog loses, and returns after the recovery.
 	for name, loseWrites := range map[string]func(run *errorTraceRun, recoverFromLog func()){
 		"remaining stream": func(run *errorTraceRun, recoverFromLog func()) {

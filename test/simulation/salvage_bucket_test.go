@@ -90,10 +90,12 @@ func rollBackAcrossUpload(run *cluster, hasBucketInLog bool, selectBucket func(o
 }
 
 func TestSalvageFindsBucketThatOlderMetadataLacks(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(run *cluster) { rollBackAcrossUpload(run, false, nil) })
 }
 
 func TestSalvageWaitsForTheClustersBucket(t *testing.T) {
+	t.Parallel()
 	for name, selectBucket := range map[string]func(*bucket) *bucket{
 		"no URL":        func(*bucket) *bucket { return nil },
 		"wrong URL":     func(*bucket) *bucket { return &bucket{uploadAge: time.Hour, values: map[string][]byte{}} },
@@ -215,6 +217,7 @@ func searchAfterRollbackBesideCopy(t *testing.T, whileStopped func(*cluster), ch
 }
 
 func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
+	t.Parallel()
 	searchAfterRollbackBesideCopy(t, func(*cluster) {}, func(violation error) {
 		if violation != nil {
 			t.Error(violation)
@@ -223,6 +226,7 @@ func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
 }
 
 func TestSalvageIgnoresUploadsOfCopyAfterDiskLoss(t *testing.T) {
+	t.Parallel()
 	var violation error
 	t.Run("recovery", func(t *testing.T) {
 		emptyDisk := func(cluster *cluster) { cluster.listMachines(state.RoleWorker)[0].disk.Restore(simulation.Image{}) }
@@ -232,6 +236,7 @@ func TestSalvageIgnoresUploadsOfCopyAfterDiskLoss(t *testing.T) {
 }
 
 func TestSalvageAdoptsUploadsOfLostWorkers(t *testing.T) {
+	t.Parallel()
 	for name, isRemoved := range map[string]bool{"emptied": false, "removed": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithRetention(t, buildRetention(time.Hour, time.Hour), func(cluster *cluster, _ func(...testSpan)) {

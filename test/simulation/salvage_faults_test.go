@@ -12,6 +12,7 @@ import (
 )
 
 func TestSalvageOfStreamsSurvivesFurtherFaults(t *testing.T) {
+	t.Parallel()
 	runStreamSalvages(t, map[string]func(run *streamSalvageRun, recoverFromLog func()){
 		"two recoveries from one log": func(run *streamSalvageRun, recoverFromLog func()) {
 			run.sendSpanPairs(time.Minute)
@@ -76,6 +77,7 @@ func (cluster *cluster) rewriteCompactCursors() {
 
 // A stream's record is also this old if the stream has been idle for meta.LossRevisionStep revisions.
 func TestStreamFromBeforeEndedSalvageIsClosed(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, max(*seedCount/50, 1), func(cluster *cluster) {
 		run := newStreamSalvageRun(cluster)
 		cluster.restartAcross(func() {
@@ -93,6 +95,7 @@ func TestStreamFromBeforeEndedSalvageIsClosed(t *testing.T) {
 
 // Both recoveries continue at the same revision. Collectors that start in reverse order then get each other's incarnations.
 func TestSecondRecoveryFromOneLogReusesNoStreamID(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, max(*seedCount/50, 1), func(cluster *cluster) {
 		run := newStreamSalvageRun(cluster)
 		recoverFromLog := cluster.meta.CaptureLog()

@@ -82,6 +82,7 @@ func TestSalvageKeepsSummariesThatWereArchivedSince(t *testing.T) {
 }
 
 func TestSalvageKeepsRowsOfLargeWindowsThatWereFinalizedSince(t *testing.T) {
+	t.Parallel()
 	for _, lostDuration := range []time.Duration{time.Minute, 7 * time.Minute} { // The longer one includes a compaction.
 		t.Run(lostDuration.String(), func(t *testing.T) {
 			t.Parallel()

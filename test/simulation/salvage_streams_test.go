@@ -103,6 +103,7 @@ func runStreamSalvages(t *testing.T, histories map[string]func(run *streamSalvag
 }
 
 func TestOlderMetadataKeepsSpansOfIntactStreams(t *testing.T) {
+	t.Parallel()
 	runStreamSalvages(t, map[string]func(run *streamSalvageRun, recoverFromLog func()){
 		"current log": func(run *streamSalvageRun, recoverFromLog func()) {
 			run.restartAcross(recoverFromLog)

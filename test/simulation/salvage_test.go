@@ -162,10 +162,12 @@ func runShortMemorySeeds(t *testing.T, count uint64, scenario func(*cluster)) {
 }
 
 func TestOlderMetadataKeepsDataThatWasCompactedSince(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, max(*seedCount/50, 1), runRollbackAcrossCompaction)
 }
 
 func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, max(*seedCount/100, 1), func(cluster *cluster) {
 		cluster.startBucket(2 * time.Minute)
 		runRollbackAcrossCompaction(cluster)
@@ -173,6 +175,7 @@ func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
 }
 
 func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		actual, expected := rollBackAcrossCompaction(cluster, func() {
 			// The seed determines which partitions have rows.
@@ -215,12 +218,14 @@ func rollBackAcrossNewWorkers(cluster *cluster, whileStopped func(), afterDelay 
 }
 
 func TestOlderMetadataKeepsDataOfUnknownWorkersThatStartLate(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		cluster.compareOldData(rollBackAcrossNewWorkers(cluster, func() {}, func([]*machine) { clear(cluster.network.Cuts) }))
 	})
 }
 
 func TestRemovalOfUnknownWorkersEndsSalvage(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		// A worker that was down during the drain may have every old object, and then the salvage needs no other.
 		deleteRemainingBlocks := func() { cluster.deleteFiles("objects/blocks.") }
@@ -239,6 +244,7 @@ func TestRemovalOfUnknownWorkersEndsSalvage(t *testing.T) {
 }
 
 func TestOlderMetadataKeepsBlocksOfOnlyRejectedSpans(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{time.Hour}}
 		cluster.compareOldData(run.rollBackMetadata(func() {}))
@@ -247,6 +253,7 @@ func TestOlderMetadataKeepsBlocksOfOnlyRejectedSpans(t *testing.T) {
 
 // Before an upload, the rejected spans are split from the kept traces.
 func TestOlderMetadataKeepsBothPartsOfSplitBlocks(t *testing.T) {
+	t.Parallel()
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		cluster.startBucket(2 * time.Minute)
 		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0, time.Hour}}

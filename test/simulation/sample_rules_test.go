@@ -67,6 +67,7 @@ func sampleAll(settings *state.Settings) {
 }
 
 func TestPromisesHoldWithSampleRulesUnderFaults(t *testing.T) {
+	t.Parallel()
 	sampleMost := func(settings *state.Settings) { settings.SampleRatio, settings.TraceMemory = 0.7, 15*time.Minute }
 	runWithPolicy(t, max(*seedCount/4, 1), sampleMost, func(cluster *cluster) {
 		cluster.startTraffic(trafficDuration)
@@ -82,6 +83,7 @@ func TestPromisesHoldWithSampleRulesUnderFaults(t *testing.T) {
 
 // The matching span arrives at any time around the end of the hold, while workers crash.
 func TestSampleDecisionIsMadeOnce(t *testing.T) {
+	t.Parallel()
 	runWithPolicy(t, 4, sampleAll, func(cluster *cluster) {
 		const traceCount = 400
 		isTimely := map[pcommon.TraceID]bool{}
@@ -137,6 +139,7 @@ func (cluster *cluster) sendToRunningCollector(spans []testSpan) {
 
 // The spans of a release without a stream have open sample decisions, and are stored singly.
 func TestEstimateCountsSpansReleasedWithoutStream(t *testing.T) {
+	t.Parallel()
 	sampleHalf := func(settings *state.Settings) { settings.SampleRatio, settings.TraceMemory = 0.5, 15*time.Minute }
 	runWithPolicy(t, 2, sampleHalf, func(cluster *cluster) {
 		const traceCount = 400
@@ -171,6 +174,7 @@ func TestEstimateCountsSpansReleasedWithoutStream(t *testing.T) {
 
 // A release without a stream stores every span. That must not fix a decision which the stream's spans change.
 func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
+	t.Parallel()
 	runWithPolicy(t, 2, sampleAll, func(cluster *cluster) {
 		for range 4 {
 			cluster.addMachine(state.RoleCollector)
@@ -211,6 +215,7 @@ func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
 
 // Without the rule's ratio in FindLowestSampleRatio, the returning trace would be within every ratio, and need no proof.
 func TestTraceThatSampleRuleFoldedIsNeverComplete(t *testing.T) {
+	t.Parallel()
 	runWithPolicy(t, 1, func(settings *state.Settings) { settings.SampleRatio, settings.TraceMemory = 1, 10*time.Second }, func(cluster *cluster) {
 		foldedID, restoredID, sampledID := pcommon.TraceID{1}, pcommon.TraceID{2}, pcommon.TraceID{3}
 		cluster.sendCustomerSpan(foldedID, 1, droppedCustomer)
@@ -237,6 +242,7 @@ func TestTraceThatSampleRuleFoldedIsNeverComplete(t *testing.T) {
 }
 
 func TestTraceBoundsSurviveFailover(t *testing.T) {
+	t.Parallel()
 	sampleNone := func(settings *state.Settings) {
 		settings.SampleRatio, settings.TraceMemory, settings.Lateness = 0, 15*time.Minute, time.Minute
 	}
@@ -267,6 +273,7 @@ func TestTraceBoundsSurviveFailover(t *testing.T) {
 }
 
 func TestRawUsageAndPreviewOfPolicies(t *testing.T) {
+	t.Parallel()
 	runWithPolicy(t, 1, func(settings *state.Settings) { settings.SampleRatio = 0.25 }, func(cluster *cluster) {
 		const traceCount = 400
 		var spans []testSpan
@@ -315,6 +322,7 @@ func TestRawUsageAndPreviewOfPolicies(t *testing.T) {
 
 // A rule with a low ratio can leave a group without any stored trace. Its margin must not be that of the cluster's ratio.
 func TestMarginCoversLowRuleRatio(t *testing.T) {
+	t.Parallel()
 	runWithPolicy(t, 1, func(settings *state.Settings) { settings.SampleRatio = 0.5 }, func(cluster *cluster) {
 		const traceCount = 200
 		cluster.failures = append(cluster.failures, cluster.applyPolicy(policyRules+", {sample: rare, ratio: 0.00001, expr: '{ span.customer > 30 }'}", false))
@@ -338,6 +346,7 @@ func TestMarginCoversLowRuleRatio(t *testing.T) {
 }
 
 func TestOnlyAdminLowersSampleRatio(t *testing.T) {
+	t.Parallel()
 	runWithPolicy(t, 1, func(settings *state.Settings) { settings.SampleRatio = 0.25 }, func(cluster *cluster) {
 		checkStatus := func(subject string, err error, expected int) {
 			actual := http.StatusOK

@@ -62,6 +62,7 @@ func (cluster *cluster) checkSearchPage(t *testing.T, endTimes map[string]int64,
 
 // The slow bucket makes either the scan or the summaries of its matches reach the request's timeout.
 func TestPartialSearchesCoverRangeTogether(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		traceCount             int
 		traceInterval, latency time.Duration

@@ -241,6 +241,7 @@ func runSettlingSeeds(t *testing.T, scenario func(*cluster)) {
 }
 
 func TestWindowsSettleWithoutMissingPair(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]groupFault{"killed": killGroup, "paused": pauseGroup, "isolated": isolateGroup} {
 		t.Run(name, func(t *testing.T) { runSettlingSeeds(t, runMissingPair(fail)) })
 	}
@@ -262,6 +263,7 @@ func runPairMissingBeyondSpanRetention(cluster *cluster) {
 }
 
 func TestUnconfirmedSpansExpireOnlyAfterThePairReturns(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, runPairMissingBeyondSpanRetention)
 }
 
@@ -276,9 +278,13 @@ func runSlowCollector(cluster *cluster) {
 	run.finishRun(slow)
 }
 
-func TestStreamsOfSlowCollectorAreTakenOver(t *testing.T) { runSettlingSeeds(t, runSlowCollector) }
+func TestStreamsOfSlowCollectorAreTakenOver(t *testing.T) {
+	t.Parallel()
+	runSettlingSeeds(t, runSlowCollector)
+}
 
 func TestWindowsSettleWithoutOneZone(t *testing.T) {
+	t.Parallel()
 	runSettlingSeeds(t, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		zone := drawElement(cluster, cluster.machines...).zone
@@ -309,7 +315,10 @@ func runWithoutFault(cluster *cluster) {
 	run.finishRun()
 }
 
-func TestWindowsSettleBeforeTheHoldEnds(t *testing.T) { runSettlingSeeds(t, runWithoutFault) }
+func TestWindowsSettleBeforeTheHoldEnds(t *testing.T) {
+	t.Parallel()
+	runSettlingSeeds(t, runWithoutFault)
+}
 
 // runDecideFailover kills a worker that has selected among copies of spans and not committed that. Only one of their
 // two collectors has asked it for verdicts by then, and its successor may select the other copies.
@@ -334,7 +343,10 @@ func runDecideFailover(cluster *cluster) {
 	run.checkPromises()
 }
 
-func TestFailoverOfDecideCountsEachSpanOnce(t *testing.T) { runSeedRange(t, 1, runDecideFailover) }
+func TestFailoverOfDecideCountsEachSpanOnce(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, 1, runDecideFailover)
+}
 
 func runSlowStore(cluster *cluster) {
 	run := startSettlingRun(cluster, maxFaultSettleDelay)
@@ -345,7 +357,10 @@ func runSlowStore(cluster *cluster) {
 	run.finishRun()
 }
 
-func TestWindowsSettleOnlyWithTheirDeferredSpans(t *testing.T) { runSeedRange(t, 2, runSlowStore) }
+func TestWindowsSettleOnlyWithTheirDeferredSpans(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, 2, runSlowStore)
+}
 
 func runRemoteWriteWithMissingPair(isGaugeDelayed bool) func(*cluster) {
 	return func(cluster *cluster) {
@@ -370,9 +385,11 @@ func runRemoteWriteWithMissingPair(isGaugeDelayed bool) func(*cluster) {
 }
 
 func TestRemoteWriteCountsMissingCollectors(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, runRemoteWriteWithMissingPair(false))
 }
 
 func TestRemoteWriteCountsMissingCollectorsAfterTheyReturn(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, runRemoteWriteWithMissingPair(true))
 }

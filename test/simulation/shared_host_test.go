@@ -42,6 +42,7 @@ func (cluster *cluster) checkCopiesAreSeparate() error {
 }
 
 func TestCopiesLeaveSharedHostBeforeStatusIsRedundant(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/33, 1), func(cluster *cluster) {
 		first, second := cluster.assignTwoHosts()
 		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
@@ -68,6 +69,7 @@ func TestCopiesLeaveSharedHostBeforeStatusIsRedundant(t *testing.T) {
 const maxStreamReduceDelay = 90 * time.Second
 
 func TestWorkersOnOneOfSeveralHostsAreNotRedundant(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 1, func(cluster *cluster) {
 		for _, worker := range cluster.listMachines(state.RoleWorker) {
 			cluster.restartNode(worker, func() { worker.host = "shared" })

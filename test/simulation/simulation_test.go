@@ -44,9 +44,13 @@ func runOverlappingFaults(cluster *cluster) {
 	cluster.checkPromises()
 }
 
-func TestPromisesHoldUnderOverlappingFaults(t *testing.T) { runSeeds(t, runOverlappingFaults) }
+func TestPromisesHoldUnderOverlappingFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runOverlappingFaults)
+}
 
 func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
 	computeFingerprint := func(seed uint64) uint64 {
 		run := newCluster(seed)
 		run.runToCompletion(runOverlappingFaults)

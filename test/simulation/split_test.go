@@ -108,6 +108,7 @@ func useTwoPartitions(settings *state.Settings) {
 }
 
 func TestPromisesHoldWhilePartitionsSplitUnderFaults(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*cluster){
 		"rules":              func(*cluster) {},
 		"rules across spans": func(cluster *cluster) { cluster.drawExtraRules = cluster.drawJoinRules },
@@ -129,6 +130,7 @@ func TestPromisesHoldWhilePartitionsSplitUnderFaults(t *testing.T) {
 }
 
 func TestExportsAreExactWhilePartitionsSplit(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, max(*seedCount/25, 1), func(cluster *cluster) {
 		cluster.startActivity(20*time.Second, func() { cluster.startSplits(2*trafficDuration, 2) })
 		runExportUnderFaults(cluster)
@@ -136,6 +138,7 @@ func TestExportsAreExactWhilePartitionsSplit(t *testing.T) {
 }
 
 func TestWindowsSettleWhilePartitionsSplit(t *testing.T) {
+	t.Parallel()
 	runSettlingSeeds(t, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxSplitSettleDelay)
 		for range 2 {
@@ -149,6 +152,7 @@ func TestWindowsSettleWhilePartitionsSplit(t *testing.T) {
 
 // Each state of a split meets a crash of the coordinator, of a parent's worker and of a child's worker.
 func TestSplitOutlastsACrashInEachState(t *testing.T) {
+	t.Parallel()
 	states := map[string]func(*state.Snapshot) bool{
 		"following": func(snapshot *state.Snapshot) bool { return snapshot.Coordinator.Followers[3] != "" },
 		"unforked":  func(snapshot *state.Snapshot) bool { return snapshot.Settings.PartitionCount == 4 },
@@ -188,6 +192,7 @@ func TestSplitOutlastsACrashInEachState(t *testing.T) {
 
 // The forks take milliseconds, so a fault at a random time would rarely meet them. A stalled worker prolongs them.
 func TestPromisesHoldUnderFaultsAmongTheForks(t *testing.T) {
+	t.Parallel()
 	kinds := slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool { return kind.isExclusive })
 	runSeedRange(t, max(*seedCount/8, 1), func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
@@ -217,6 +222,7 @@ func TestPromisesHoldUnderFaultsAmongTheForks(t *testing.T) {
 
 // The traces of each group are in another place at the splits: the hold, the log, the archive or the folded index.
 func TestTracesContinueAcrossTwoSplits(t *testing.T) {
+	t.Parallel()
 	for name, pause := range map[string]time.Duration{"at once": 0, "after expiry": 6 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			runWithSettings(t, 1, useTwoPartitions, func(cluster *cluster) {
@@ -347,6 +353,7 @@ func TestPausedReducerCountsEachSpanOnce(t *testing.T) {
 }
 
 func TestSpansAwaitTheirRulesAcrossASplit(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 		cluster.startTraffic(trafficDuration)
@@ -381,6 +388,7 @@ func (cluster *cluster) restoreOverUnreliableNetwork(files map[string][]byte) {
 }
 
 func TestRestoreIntoAnotherPartitionCount(t *testing.T) {
+	t.Parallel()
 	for _, partitionCount := range []int{1, 3, 12} {
 		t.Run(fmt.Sprint("partitions=", partitionCount), func(t *testing.T) {
 			runWithSettings(t, 1, useTwoPartitions, func(cluster *cluster) {
@@ -428,6 +436,7 @@ func TestRestoreIntoAnotherPartitionCount(t *testing.T) {
 
 // rollBackMetadata takes its log after 4 to 5 minutes, and recovers from it 11 minutes later.
 func TestOlderMetadataKeepsDataAroundASplit(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		splitDelay time.Duration
 		hasBucket  bool
@@ -506,6 +515,7 @@ func TestInvalidPartitionCountIsRefused(t *testing.T) {
 
 // The second part is computed after the split, or before it and committed afterwards.
 func TestLargeRecordFinishesInTheLayoutOfItsFirstPart(t *testing.T) {
+	t.Parallel()
 	for name, setBlocked := range map[string]func(*machine, bool){
 		"blocked verdicts": func(target *machine, isBlocked bool) { target.isReduceSlow = isBlocked },
 		"blocked commit": func(target *machine, isBlocked bool) {

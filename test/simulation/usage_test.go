@@ -14,6 +14,7 @@ import (
 )
 
 func TestUsageCountsLateSpansAndNeedsNoParticularWorker(t *testing.T) {
+	t.Parallel()
 	cluster := newClusterWithHold(1, state.DefaultHold, func(settings *state.Settings) {
 		settings.Window, settings.Lateness, settings.FlushInterval, settings.PartitionCount = 2*time.Minute, time.Minute, 2*time.Second, 3
 	})

@@ -16,6 +16,7 @@ import (
 )
 
 func TestRepeatedScanOfSelectedGroupsSeesLateSpansBeforeTheSeal(t *testing.T) {
+	t.Parallel()
 	runWithCustomers(t, 15000, 1, func(cluster *cluster) {
 		source, endTime := query.NewResultSource(cluster.getQueryService()), cluster.Now().Add(50*time.Second)
 		customers := []string{"9999", "7", "20000", "20001", "14000"}
@@ -47,6 +48,7 @@ func TestRepeatedScanOfSelectedGroupsSeesLateSpansBeforeTheSeal(t *testing.T) {
 }
 
 func TestRepeatedScanOfAnUnsealedWindowReadsNoObject(t *testing.T) {
+	t.Parallel()
 	const customerCount = 15000 // Enough for runs that are not cached with their index.
 	runWithCustomers(t, customerCount, 1, func(cluster *cluster) {
 		source, rowCount := query.NewResultSource(cluster.getQueryService()), 0
@@ -78,6 +80,7 @@ func TestRepeatedScanOfAnUnsealedWindowReadsNoObject(t *testing.T) {
 
 // A scan of all groups has too many pages for the page cache.
 func TestWorkerReadsRemoteRunsOnce(t *testing.T) {
+	t.Parallel()
 	const customerCount = 60000
 	runWithCustomers(t, customerCount, 1, func(cluster *cluster) {
 		countRows := func(worker *machine, groupsKey string) (rowCount, readBytes int) {

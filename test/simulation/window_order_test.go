@@ -13,6 +13,7 @@ import (
 )
 
 func TestWindowsAreInTimeOrderWhenResultsObjectsOverlap(t *testing.T) {
+	t.Parallel()
 	runWithCustomers(t, 2, 1, func(cluster *cluster) {
 		cluster.sleep(2 * time.Minute)
 		objects := slices.Clone(cluster.readSnapshot().ListObjects(state.CollectionResults.SelectPartition(0)))

@@ -66,6 +66,7 @@ func (run *settlingRun) checkLowWindowsAreWithheld(firstWindow int64, acknowledg
 // An isolated pair keeps acknowledging its clients' spans, so no other stream gains its rate. Each second fault
 // distorts the rate that the recorded cuts show. See journal/bug-withholding-ends-early.md.
 func TestLowWindowsStayWithheldAfterSecondFault(t *testing.T) {
+	t.Parallel()
 	for name, injectFaults := range map[string]func(run *settlingRun, pair []*machine) (endFault func()){
 		"all collectors are isolated first": func(run *settlingRun, pair []*machine) func() {
 			endOutage := isolateGroup(run.cluster, run.collectors)

@@ -55,6 +55,7 @@ func runSteadyClientsOfMissingPair(cluster *cluster, clientsMove bool) (isNewest
 }
 
 func TestLowWindowsAreWithheld(t *testing.T) {
+	t.Parallel()
 	for name, clientsMove := range map[string]bool{"clients move": true, "clients drop spans": false} {
 		t.Run(name, func(t *testing.T) {
 			runSettlingSeeds(t, func(cluster *cluster) {

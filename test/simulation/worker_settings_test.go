@@ -28,6 +28,7 @@ func (fixed fixedDestinations) OpenOverridden(api.ExportSettings) (export.Destin
 }
 
 func TestChangesOfExportSettingsLoseNoTraceUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 3, func(cluster *cluster) {
 		run := startExportRun(cluster)
 		setEndpoint := func(endpoint string) {

@@ -10,6 +10,7 @@ import (
 
 // The zone leaves about 20 backlogs, and the two remaining workers can take 8.
 func TestCollectorsReduceTheBacklogsOfALargeZone(t *testing.T) {
+	t.Parallel()
 	runSeedRange(t, 2, func(cluster *cluster) {
 		run := startSettlingRunWithCollectors(cluster, maxFaultSettleDelay, 30)
 		zone := drawElement(cluster, cluster.machines...).zone
