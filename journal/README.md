@@ -139,6 +139,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
 - [The cost per span after combiners and compressed appends](cost-after-combiners.md)
+- [The cost per span after long dictionaries](cost-after-dictionaries.md)
 
 ## Tests and assumptions
 

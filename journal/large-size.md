@@ -102,13 +102,14 @@ Run 2 led to relayed polls and a cache of remote runs. In it, 93 alert queries p
 |---|---|
 | In minutes 4 to 9, four workers lost their partitions for a broken link, without a follower. Each move stopped all evaluation for 13 to 27 s, and gave a worker two partitions | A link counts only once it has been broken for 10 ms per node. Within a minute of that, the backlog was gone, and no such move recurred. The spare workers had arrived 2 minutes earlier, so their part is not separated |
 | The slowest worker was the target of a planned move after the zone's return, and then stalled decide. Slow workers, having no partition, were also the preferred coordinators | See [slow workers](slow-workers.md) |
+| Half of the stopped collectors stayed registered | They retry with backoff |
 | The check of 14.4 billion spans would take over 10 minutes on one machine | `spanfold-bench check --since --until` |
 
-Which links had failed, and for how long, was not recorded. The starved machines are the likely cause. A lasting broken link now delays results for 30 s more at this size.
+Only the first change has run at this size. Which links had failed, and for how long, was not recorded. The starved machines are the likely cause. A lasting broken link now delays results for 30 s more at this size.
 
 ## What limits the next step
 
-1. **Every flush waits for the slowest of all partitions, and a slow one is replaced too late and too expensively.** A move reads 1.2 GB of filters, and none starts while the cluster is behind, which is when it is needed.
+1. **Every flush waits for the slowest of all partitions, and a slow one is replaced too late and too expensively.** A move reads 1.2 GB of filters, and in this run none started while the cluster was behind, which is when it is needed.
    Filters that a worker need not load before it serves, or a warm standby, would make it cheap. Neither is built.
 2. A large rule shares each flush with all others, so they wait for it on a slow machine.
 3. Each worker follows all streams' records, which is a tenth of its CPU time, and etcd sends 110 MB/s.
