@@ -202,14 +202,15 @@ func (process *process) start(ctx context.Context) error {
 	}
 	process.monitor.AttachNetwork(network)
 	process.monitor.AttachNode(pipelineNode)
-	go func() {
+	hasMetaRole := config.hasRole(state.RoleMeta)
+	go func() { // It can outlast Run, so it does not read the caller's config.
 		if err := pipelineNode.Start(); err != nil {
 			process.fail(err)
 			return
 		}
 		process.queries.Store(pipelineNode.Query())
-		process.logger.Info("joined the cluster", "id", options.ID, "roles", config.Roles)
-		if !config.hasRole(state.RoleMeta) {
+		process.logger.Info("joined the cluster", "id", options.ID, "roles", options.Roles)
+		if !hasMetaRole {
 			process.removeFormerMember(ctx, store, options.ID)
 		}
 	}()
