@@ -15,11 +15,11 @@ CI runs one seed, which passed or failed from one commit to the next. A timeline
 
 1. **The client model was wrong.** Each attempt was a CPU job of its own, which also outlived its timeout. Hundreds of retries then shared one core equally with the appends, so streams failed, and caused more retries.
    In the worst seeds decide stood still while the collectors' demand rose to 7 times their capacity. The real receiver has no goroutine per request, and leaves the excess in the sockets.
-   A simulated collector now parses one request at a time. A refusal still has the full cost, and the traffic, retries and limits are unchanged.
+   A simulated collector now parses one request at a time. A refusal still has the full cost, but an attempt that times out in the queue has none. The traffic, retries and limits are unchanged.
 2. **One seal took 83 s**, while the flow-control window kept all other steps idle. During a catch-up each commit of merge writes a section for each of about 13 windows.
    The seal read 207 sections of 24 objects in sequence, with one read each. It now reads each object once, and four at a time.
 3. **Both restarted replicas saved each stream**, which saturated the workers' network for about 90 s. Records after the last cut must be saved, and during the outage that is all of them.
-   A restarted peer now closes its other streams first. That needs no timeout, and a peer whose owner stays down still closes the stream.
+   A restarted peer now closes its other streams first. That needs no timeout. While the owner stays down, a restarted peer cannot close the stream, as before, because its disk may be old.
 4. **About 17 open streams moved to other reducers**, because they waited for their owner's ended streams. Until they returned 5 minutes later, windows settled after 18 to 21 s instead of 15.5.
    That lag no longer counts, so only the ended stream moves. A stall of a minute still moves an open one.
 

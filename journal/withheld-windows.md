@@ -23,4 +23,6 @@ PromQL then treats it like a window of an outage, and [removes the steps that de
 ## Limits
 
 - If the clients neither move nor retry elsewhere, or the traffic falls during the failure, all windows are withheld until the stream returns. After 5 minutes, current queries fail, as in an outage.
+- The bytes per span fall when fewer streams carry the same traffic, so moved clients may never restore 99% of the earlier rate. In the simulator each stream adds about 6 bytes/s to 94 per client, which leaves 98%.
+  `TestLowWindowsAreWithheld/clients_move` therefore fails in some schedules (3 of 36). On real processes at 5,000 spans/s, with 3 of 5 collectors killed, every later window was still withheld after about 100 s. Comparing span counts would avoid that, and was not tried.
 - A fluctuation above the share can end the estimate early, as [a second fault](bug-withholding-ends-early.md) once did. A stream that became active within a second of its failure is in no cut, and counts as empty.
