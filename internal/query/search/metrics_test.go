@@ -191,8 +191,12 @@ func TestMarginsCoverTrueValues(t *testing.T) {
 		worstCount, usedShare := slices.Max(append(slices.Collect(maps.Values(missCounts)), 0)), relativeErrors[len(relativeErrors)*95/100]
 		t.Logf("%s: %.1f%% of %.0f are covered, and %d of %d for the worst value; %.2f of the margin would suffice",
 			text, 100-100*missCount/totalCount, totalCount, sampleCount-worstCount, sampleCount, usedShare)
-		// With a probability of 5%, more than 22 misses in 200 have a probability of 0.0002. A high quantile of a small group has no margin.
-		if missCount > 0.05*totalCount || worstCount > 22 || usedShare < 0.3 || totalCount < float64(len(expected))*sampleCount/4 {
+		minMarginShare := 0.5
+		if strings.Contains(text, "quantile_over_time") { // A high quantile of a small group has no margin.
+			minMarginShare = 0.25
+		}
+		// With a probability of 5%, more than 22 misses in 200 have a probability of 0.0002.
+		if missCount > 0.05*totalCount || worstCount > 22 || usedShare < 0.3 || totalCount < float64(len(expected))*sampleCount*minMarginShare {
 			t.Errorf("%s: expected margins that cover 95%% of each and are not 3 times too wide", text)
 		}
 	}
