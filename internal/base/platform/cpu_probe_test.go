@@ -3,6 +3,8 @@ package platform
 import (
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 func TestCPUSampleSeparatesSpeedFromLoad(t *testing.T) {
@@ -38,6 +40,29 @@ func TestOnlyRepeatedPausesAreReported(t *testing.T) {
 		}
 		if actual := summarizeHistory(history, 4); actual.PausedPercent != phase.expectedPercent || actual.LoadPercent != 25 {
 			t.Errorf("after %d samples: %+v, expected PausedPercent=%d and LoadPercent=25", len(history), actual, phase.expectedPercent)
+		}
+	}
+}
+
+func TestStealSlowsProbeAndRaisesLoad(t *testing.T) {
+	const second, computeDuration = time.Second, 10 * time.Microsecond
+	start := procfs.CPUStat{Idle: 100, User: 100, Steal: 100}
+	for name, test := range map[string]struct {
+		runnableTime                   time.Duration
+		start, end                     procfs.CPUStat
+		expectedSlowdown, expectedLoad int
+	}{
+		"half of the time":     {second, start, procfs.CPUStat{User: 100.5, SoftIRQ: 0.5, Steal: 101}, 2, 50},
+		"idle machine":         {second, start, procfs.CPUStat{User: 100.01, Steal: 100.5}, 2, 50},
+		"also seen as a pause": {second / 4, start, procfs.CPUStat{User: 101, Steal: 101}, 4, 100},
+		"first read failed":    {second, procfs.CPUStat{}, start, 1, 25},
+		"second read failed":   {second, start, procfs.CPUStat{}, 1, 25},
+	} {
+		totals := probeTotals{wallTime: second, runnableTime: test.runnableTime, cpuTime: second / 2, minComputeDuration: computeDuration}
+		totals.setSteal(test.start, test.end)
+		actual, expectedDuration := summarizeHistory([]probeTotals{totals}, 2), time.Duration(test.expectedSlowdown)*computeDuration
+		if actual.ProbeDuration != expectedDuration || actual.LoadPercent != test.expectedLoad {
+			t.Errorf("%s: the sample is %+v, expected ProbeDuration=%s and LoadPercent=%d", name, actual, expectedDuration, test.expectedLoad)
 		}
 	}
 }

@@ -109,6 +109,12 @@ func (process *Process) SampleCPU() platform.CPUSample {
 			ProbeDuration: time.Duration(float64(probeWork) / cpu.rate), BusyPercent: int(100 * (busyTime - process.sampledBusyTime) / wallTime),
 		}
 		process.sampledAt, process.sampledBusyTime = now, busyTime
+		loads := process.loadPercents[max(len(process.loadPercents)+1-platform.LoadSampleCount, 0):]
+		process.loadPercents = append(loads, process.cpuSample.BusyPercent/cpu.serverCount)
+		for _, loadPercent := range process.loadPercents {
+			process.cpuSample.LoadPercent += loadPercent
+		}
+		process.cpuSample.LoadPercent /= len(process.loadPercents)
 	}
 	return process.cpuSample
 }

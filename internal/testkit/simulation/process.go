@@ -46,6 +46,8 @@ type Process struct {
 	// cpuSample ends at the world time sampledAt, at which the host's CPU had been busy for sampledBusyTime.
 	cpuSample                  platform.CPUSample
 	sampledAt, sampledBusyTime time.Duration
+	// loadPercents holds the load in each of the samples that cpuSample.LoadPercent covers.
+	loadPercents []int
 }
 
 // NewProcess returns a running process without goroutines.
