@@ -157,4 +157,6 @@ type StreamReport struct {
 	Position int64 `json:"position"`
 	// ConfirmedFloor is a window boundary: no record at or after Position will hold an admitted span before it.
 	ConfirmedFloor int64 `json:"confirmed_floor"`
+	// SpanCount is the number of spans that this stream has acknowledged. A hedged record counts in only one stream.
+	SpanCount int64 `json:"span_count,omitempty"`
 }

@@ -10,7 +10,7 @@ type Shortfall struct {
 	// The spans that end in this range may lack Share of their number.
 	TimeRange
 	Share float64 `json:"share"`
-	// BaselineRate is the bytes per second of all streams before the failure. It is 0 once End is final.
+	// BaselineRate is the spans per second of all streams before the failure. It is 0 once End is final.
 	BaselineRate float64 `json:"baseline_rate,omitempty"`
 	// MeasuredFrom is the coordinator uptime from which the rate is compared with BaselineRate.
 	MeasuredFrom time.Duration `json:"measured_from"`

@@ -28,7 +28,7 @@ func TestRemoteWriteOmitsWithheldWindows(t *testing.T) {
 				}
 			}
 		})
-		runSteadyClientsOfMissingPair(cluster, false)
+		runSteadyClientsOfMissingPair(cluster, false, 100*time.Millisecond)
 		isWatching = false
 		cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
 		cluster.sleep(time.Minute)

@@ -10,21 +10,27 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 )
 
-// runSteadyClientsOfMissingPair gives each collector a client that sends one span per second, and kills the two nodes
+// steadyRequestSpanCount keeps the spans of failPair far below 1% of the baseline. Their end is a fall of the traffic.
+const steadyRequestSpanCount = 8
+
+// runSteadyClientsOfMissingPair gives each collector a client that sends one request per second, and kills the two nodes
 // of a stream. No usable window may then be low. It returns whether the newest settled window is withheld.
-func runSteadyClientsOfMissingPair(cluster *cluster, clientsMove bool) (isNewestWithheld bool) {
+// With a clientOffset of 0, the clients of one collector share records, so the bytes per span fall when they move.
+func runSteadyClientsOfMissingPair(cluster *cluster, clientsMove bool, clientOffset time.Duration) (isNewestWithheld bool) {
 	run := startSettlingRun(cluster, maxFaultSettleDelay)
 	run.isStopped = true
 	sentCounts, isSending := map[int64]uint64{}, true
 	cluster.startActivity(0, func() {
 		for ; isSending; run.sleep(time.Second) {
 			for index := range run.collectors {
-				span := testSpan{endTime: run.Now()}
-				binary.BigEndian.PutUint64(span.traceID[8:], run.Random.Uint64())
-				sentCounts[run.settings.AlignToWindow(span.endTime.Unix())]++
-				// Each span has its own record, so that the bytes follow the spans.
-				cluster.startActivity(time.Duration(index)*100*time.Millisecond, func() {
-					for target := index; !run.exportSpans(run.collectors[target], []testSpan{span}) && clientsMove; {
+				spans := make([]testSpan, steadyRequestSpanCount)
+				for spanIndex := range spans {
+					spans[spanIndex].endTime = run.Now()
+					binary.BigEndian.PutUint64(spans[spanIndex].traceID[8:], run.Random.Uint64())
+				}
+				sentCounts[run.settings.AlignToWindow(run.Now().Unix())] += steadyRequestSpanCount
+				cluster.startActivity(time.Duration(index)*clientOffset, func() {
+					for target := index; !run.exportSpans(run.collectors[target], spans) && clientsMove; {
 						target = (target + 1) % len(run.collectors)
 					}
 				})
@@ -56,10 +62,18 @@ func runSteadyClientsOfMissingPair(cluster *cluster, clientsMove bool) (isNewest
 
 func TestLowWindowsAreWithheld(t *testing.T) {
 	t.Parallel()
-	for name, clientsMove := range map[string]bool{"clients move": true, "clients drop spans": false} {
+	for name, testCase := range map[string]struct {
+		clientsMove  bool
+		clientOffset time.Duration
+	}{
+		"clients move":                   {true, 100 * time.Millisecond},
+		"clients move and share records": {true, 0},
+		"clients drop spans":             {false, 100 * time.Millisecond},
+	} {
+		clientsMove := testCase.clientsMove
 		t.Run(name, func(t *testing.T) {
 			runSettlingSeeds(t, func(cluster *cluster) {
-				if actual := runSteadyClientsOfMissingPair(cluster, clientsMove); actual == clientsMove {
+				if actual := runSteadyClientsOfMissingPair(cluster, clientsMove, testCase.clientOffset); actual == clientsMove {
 					cluster.failures = append(cluster.failures, fmt.Errorf("the newest window has isWithheld=%t, expected %t", actual, !clientsMove))
 				}
 			})

@@ -33,7 +33,7 @@ func (target *memoryStream) addRecord(payload []byte, chain *stream.Chain) {
 	target.data = append(binary.LittleEndian.AppendUint64(target.data, uint64(len(payload))), payload...)
 }
 
-func (target *memoryStream) Append(payload []byte, _ int64) error {
+func (target *memoryStream) Append(payload []byte, _ int, _ int64) error {
 	target.addRecord(payload, nil)
 	return nil
 }

@@ -47,7 +47,7 @@ type group struct {
 
 // recordAppender is a stream.Appender.
 type recordAppender interface {
-	Append(payload []byte, lowestWindow int64) error
+	Append(payload []byte, spanCount int, lowestWindow int64) error
 	AppendToChain(record stream.ChainedRecord, lowestWindow int64) error
 }
 
@@ -289,7 +289,7 @@ func (grouper *grouper) appendGroup(current *group) error {
 		return buffers.record
 	}
 	if increment == nil {
-		return grouper.appender.Append(encodeStandalone(), current.lowestWindow)
+		return grouper.appender.Append(encodeStandalone(), len(buffers.indexes), current.lowestWindow)
 	}
 	if current.previousEnqueued != nil {
 		current.previousEnqueued.Wait(platform.NoTimeout)
@@ -297,7 +297,7 @@ func (grouper *grouper) appendGroup(current *group) error {
 	// If the chain has ended, this payload is discarded.
 	buffers.record = grouper.chainWriter.AppendRecord(buffers.record[:0], increment, buffers.indexes, grouper.windowSeconds)
 	return grouper.appender.AppendToChain(stream.ChainedRecord{
-		Chain: increment.Chain, Payload: buffers.record, EncodeStandalone: encodeStandalone,
+		Chain: increment.Chain, Payload: buffers.record, SpanCount: len(buffers.indexes), EncodeStandalone: encodeStandalone,
 		HandleEnqueue: func(isEnqueued bool) {
 			if isEnqueued {
 				grouper.chains.Add(increment, grouper.scheduler.Uptime())

@@ -38,7 +38,7 @@ func (request mockRequest) handleCommit(err error)    { request.results <- err }
 // standaloneAppender is a recordAppender that enqueues no record of a chain.
 type standaloneAppender func(payload []byte, lowestWindow int64) error
 
-func (appendRecord standaloneAppender) Append(payload []byte, lowestWindow int64) error {
+func (appendRecord standaloneAppender) Append(payload []byte, _ int, lowestWindow int64) error {
 	return appendRecord(payload, lowestWindow)
 }
 

@@ -125,22 +125,24 @@ func (appender *Appender) switchToStandby(slow *writer, delay time.Duration) boo
 }
 
 // Append returns nil once payload is durable on this node and a peer. After an error it may or may
-// not be in a stream. lowestWindow is the window of the oldest admitted span in payload.
-func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
-	return appender.beginAppend(lowestWindow).appendPayload(payload)
+// not be in a stream. lowestWindow is the window of the oldest admitted span in payload, which has spanCount spans.
+func (appender *Appender) Append(payload []byte, spanCount int, lowestWindow int64) error {
+	return appender.beginAppend(spanCount, lowestWindow).appendPayload(payload)
 }
 
 // appendAttempt is the state of one record on its way to a stream that makes it durable.
 type appendAttempt struct {
 	*Appender
+	spanCount    int
 	lowestWindow int64
 	deadline     time.Duration
 	// wasEnqueued is set once a stream that had enqueued the record has failed or was hedged.
 	wasEnqueued bool
 }
 
-func (appender *Appender) beginAppend(lowestWindow int64) *appendAttempt {
-	return &appendAttempt{Appender: appender, lowestWindow: lowestWindow, deadline: appender.environment.Scheduler.Uptime() + appendTimeout}
+func (appender *Appender) beginAppend(spanCount int, lowestWindow int64) *appendAttempt {
+	deadline := appender.environment.Scheduler.Uptime() + appendTimeout
+	return &appendAttempt{Appender: appender, spanCount: spanCount, lowestWindow: lowestWindow, deadline: deadline}
 }
 
 func (attempt *appendAttempt) appendPayload(payload []byte) error {
@@ -170,6 +172,11 @@ func (attempt *appendAttempt) appendPayload(payload []byte) error {
 // longer the active stream.
 func (attempt *appendAttempt) waitUntilDurable(active *writer, enqueued *batch, payloadBytes int) (isDurable bool, _ error) {
 	scheduler, extension := attempt.environment.Scheduler, computeTimeoutExtension(payloadBytes)
+	defer func() {
+		if isDurable {
+			active.spanCount.Add(int64(attempt.spanCount))
+		}
+	}()
 	if !active.waitForBatch(enqueued, attempt.deadline) {
 		return false, fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout+extension)
 	}

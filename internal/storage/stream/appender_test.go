@@ -44,7 +44,7 @@ func TestAppendSucceedsOnlyWithTwoDurableCopies(t *testing.T) {
 				nodes[index].disk.StallCount++
 			}
 			id := state.StreamID(testCase.expectedPeer)
-			err := appender.Append(encodeTestRecord(id, 0)[recordHeaderBytes:], math.MaxInt64)
+			err := appender.Append(encodeTestRecord(id, 0)[recordHeaderBytes:], 1, math.MaxInt64)
 			if (err == nil) != (id != 0) {
 				t.Errorf("%s: the error is %v, expected success=%t", name, err, id != 0)
 			} else if err == nil {
@@ -78,7 +78,7 @@ func TestFloorErrorMeansThatNoStreamHasTheRecord(t *testing.T) {
 		nodes[1].disk.StallCount++
 		nodes[0].world.Schedule(hedgeDelay/2, func() { appender.BuildReports(20) })
 		for _, expected := range []bool{false, true} { // The first record is in stream 1 when the floor rises.
-			if err := appender.Append([]byte("span"), 10); err == nil || errors.Is(err, ErrFloorRose) != expected {
+			if err := appender.Append([]byte("span"), 1, 10); err == nil || errors.Is(err, ErrFloorRose) != expected {
 				t.Errorf("the error is %v, expected one with ErrFloorRose=%t", err, expected)
 			}
 		}
@@ -107,7 +107,7 @@ func TestRingSharesCommitsAndConfinesDelays(t *testing.T) {
 						due += computeDelay(cycle)
 					}
 					platform.Sleep(node.process, due-node.world.Elapsed())
-					err = errors.Join(err, appender.Append([]byte("span"), math.MaxInt64))
+					err = errors.Join(err, appender.Append([]byte("span"), 1, math.MaxInt64))
 					if cycle >= firstRegularCycle {
 						maxLatencies[index] = max(maxLatencies[index], node.world.Elapsed()-due)
 					}

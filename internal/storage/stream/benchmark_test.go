@@ -144,7 +144,7 @@ func runRingNode(options ringOptions) map[string]float64 {
 	}
 	payload := make([]byte, ringRecordBytes)
 	for range 5 * segmentBytes / 2 / ringRecordBytes { // In the steady state every segment is a reused file.
-		mustSucceed(0, appender.Append(payload, math.MaxInt64))
+		mustSucceed(0, appender.Append(payload, 1, math.MaxInt64))
 		reduceAll()
 	}
 	if time.Now().After(options.Start) {
@@ -159,7 +159,7 @@ func runRingNode(options ringOptions) map[string]float64 {
 	for cycle := range latencies {
 		due := options.Start.Add(time.Duration(cycle)*ringInterval + time.Duration(options.Index)*options.ClockSkew)
 		time.Sleep(time.Until(due))
-		mustSucceed(0, appender.Append(payload, math.MaxInt64))
+		mustSucceed(0, appender.Append(payload, 1, math.MaxInt64))
 		latencies[cycle] = 1000 * time.Since(due).Seconds()
 		if cycle%60 == 0 {
 			reduceAll()

@@ -32,8 +32,9 @@ func (chain *Chain) IsEnded() bool { return chain.isEnded.Load() }
 
 // ChainedRecord is the next record of a chain.
 type ChainedRecord struct {
-	Chain   *Chain
-	Payload []byte
+	Chain     *Chain
+	Payload   []byte
+	SpanCount int
 	// HandleEnqueue is called once, before any wait. The chain's next record may be appended from then on.
 	// Without isEnqueued, no stream has Payload, and the chain has ended.
 	HandleEnqueue func(isEnqueued bool)
@@ -43,7 +44,7 @@ type ChainedRecord struct {
 
 // AppendToChain is Append for a record of a chain. Any stream but the chain's gets the standalone payload.
 func (appender *Appender) AppendToChain(record ChainedRecord, lowestWindow int64) error {
-	attempt := appender.beginAppend(lowestWindow)
+	attempt := appender.beginAppend(record.SpanCount, lowestWindow)
 	var enqueued *batch
 	writers, checksum := appender.listWriters(), crc32.Checksum(record.Payload, codec.CRCTable)
 	if len(writers) > 0 && len(record.Payload) <= maxRecordBytes {

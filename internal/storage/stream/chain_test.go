@@ -51,7 +51,7 @@ func TestChainEndsAtFirstRecordThatItsStreamLacks(t *testing.T) {
 	}{
 		"no event": {appendSecond, [2]string{"+1 +2 +3 +4"}},
 		"standalone record": {func(test fixture) {
-			mustSucceed(0, test.Append([]byte("2"), 100))
+			mustSucceed(0, test.Append([]byte("2"), 1, 100))
 		}, [2]string{"+1 2 +3 +4"}},
 		"floor rose": {func(test fixture) {
 			test.BuildReports(20)
@@ -76,7 +76,7 @@ func TestChainEndsAtFirstRecordThatItsStreamLacks(t *testing.T) {
 			mustSucceed(0, appendNumber(test.Appender, new(Chain), 2, 100))
 		}, [2]string{"+1 +2 3 4"}},
 		"distant start": {func(test fixture) {
-			mustSucceed(0, test.Append(make([]byte, MaxChainBytes), 100))
+			mustSucceed(0, test.Append(make([]byte, MaxChainBytes), 1, 100))
 		}, [2]string{"+1 3 4"}},
 		"reduced to its end": {func(test fixture) {
 			if !test.writers[0].endChainAt(test.writers[0].enqueuedPosition) {

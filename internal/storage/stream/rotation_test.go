@@ -25,7 +25,7 @@ func TestRotationSpreadsTheBacklogOverIndependentPeers(t *testing.T) {
 			}
 			writers := appender.listWriters()
 			for range recordCount {
-				mustSucceed(0, appender.Append(make([]byte, recordBytes-recordHeaderBytes), math.MaxInt64))
+				mustSucceed(0, appender.Append(make([]byte, recordBytes-recordHeaderBytes), 1, math.MaxInt64))
 				appender.rotateStreams(appender.listWriters()[0], maxExcessBytes)
 			}
 			var actual []int

@@ -57,13 +57,13 @@ func TestLargeRecordCrossesSlowLinkWithoutBlockingOthers(t *testing.T) {
 		appender, payload := newSlowAppender(nodes), bytes.Repeat([]byte("a"), largePayloadBytes)
 		err := platform.RunParallel(nodes[0].process, 10, 10, func(index int) error {
 			if index == 0 {
-				return appender.Append(payload, math.MaxInt64)
+				return appender.Append(payload, 1, math.MaxInt64)
 			}
 			platform.Sleep(nodes[0].process, time.Duration(index)*1100*time.Millisecond)
 			if actual := len(appender.BuildReports(0)); actual != 2 {
 				t.Errorf("%d streams are open before append %d, expected 2", actual, index)
 			}
-			return appender.Append([]byte("span"), math.MaxInt64)
+			return appender.Append([]byte("span"), 1, math.MaxInt64)
 		})
 		if err != nil {
 			t.Error(err)
@@ -82,7 +82,7 @@ func TestLargeRecordNeedsAPeerThatSyncs(t *testing.T) {
 			for _, node := range nodes[1 : 1+stalledCount] {
 				node.disk.StallCount++
 			}
-			err := appender.Append(make([]byte, largePayloadBytes), math.MaxInt64)
+			err := appender.Append(make([]byte, largePayloadBytes), 1, math.MaxInt64)
 			isDurable := nodes[2].getOrCreateReplica(2, 1).getStatus().durableEnd > largePayloadBytes
 			if expected := stalledCount == 1; (err == nil) != expected || isDurable != expected {
 				t.Errorf("stalled_count=%d: error=%v is_durable=%t, expected success=%t", stalledCount, err, isDurable, expected)

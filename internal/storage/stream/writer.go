@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
@@ -56,6 +57,8 @@ type writer struct {
 	local    *replica
 	wake     platform.Signal
 	peer     state.Peer
+	// spanCount is StreamReport.SpanCount.
+	spanCount atomic.Int64
 
 	mutex      sync.Mutex
 	pending    *batch
@@ -281,6 +284,6 @@ func (writer *writer) buildReport(floor int64) state.StreamReport {
 		writer.floor, writer.floorPosition = floor, writer.enqueuedPosition
 	}
 	return state.StreamReport{
-		ID: writer.stream.ID, Position: writer.durablePosition, ConfirmedFloor: writer.confirmedFloor,
+		ID: writer.stream.ID, Position: writer.durablePosition, ConfirmedFloor: writer.confirmedFloor, SpanCount: writer.spanCount.Load(),
 	}
 }

@@ -32,7 +32,7 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polli
 	cut := state.Cut{Uptime: poll.EndUptime, Positions: map[state.StreamID]int64{}, ResponsiveTime: record.ClusterTime}
 	cut.Watermark = state.Watermark{Cut: previous.Cut + 1, CoveredTime: record.ClusterTime, ClosedBefore: record.Floor}
 	cut.CoveredUptime, cut.ResponsiveUptime = poll.StartUptime, poll.StartUptime
-	record.UnansweredStreams = nil
+	record.UnansweredStreams, cut.SpanCounts = nil, state.StreamPositions{}
 	for _, stream := range snapshot.Streams {
 		position, answer, isMissing := stream.FinalPosition, poll.Streams[stream.ID], record.IsMissing(stream.ID)
 		isIgnored := isMissing && failpoint.HasDefect(failpoint.SealWithoutMissingStream)
@@ -51,6 +51,9 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polli
 		}
 		if position > 0 {
 			cut.Positions[stream.ID] = position
+		}
+		if spanCount := max(previous.SpanCounts[stream.ID], answer.SpanCount); spanCount > 0 {
+			cut.SpanCounts[stream.ID] = spanCount
 		}
 	}
 	// The times are 0 if a stream has not answered during this term.

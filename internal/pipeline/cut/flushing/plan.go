@@ -13,7 +13,7 @@ func PlanCut(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Re
 	advanceCut(next, snapshot, poll)
 	if snapshot.IsSalvaging() { // The salvage may add streams, so the cut covers no more time than the previous one.
 		cut := snapshot.Coordinator.Latest
-		cut.Cut, cut.Uptime, cut.Positions = next.Latest.Cut, next.Latest.Uptime, next.Latest.Positions
+		cut.Cut, cut.Uptime, cut.Positions, cut.SpanCounts = next.Latest.Cut, next.Latest.Uptime, next.Latest.Positions, next.Latest.SpanCounts
 		next.Latest = cut
 	}
 }

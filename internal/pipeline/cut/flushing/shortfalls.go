@@ -8,7 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// A missing stream's share of the spans is estimated from the bytes in the recorded cuts. Its clients normally move to
+// A missing stream's share of the spans is estimated from the span counts in the recorded cuts. Its clients normally move to
 // other collectors, so the shortfall ends once those have gained its rate. See journal/withheld-windows.md.
 const (
 	// minRateInterval is the shortest time over which a rate is measured.
@@ -18,21 +18,21 @@ const (
 	maxAnswerAge = 3 * state.Tick
 )
 
-// measureRate returns the bytes per second of all streams between two cuts.
+// measureRate returns the spans per second of all streams between two cuts.
 func measureRate(first, last *state.Cut) float64 {
-	var byteCount int64
-	for id, position := range last.Positions {
-		byteCount += position - first.Positions[id]
+	var spanCount int64
+	for id, lastCount := range last.SpanCounts {
+		spanCount += lastCount - first.SpanCounts[id]
 	}
-	return float64(byteCount) / max(last.Uptime-first.Uptime, state.Tick).Seconds()
+	return float64(spanCount) / max(last.Uptime-first.Uptime, state.Tick).Seconds()
 }
 
 // estimateStreamRate returns the highest rate of a stream since any recorded cut, because it may have become the active
 // one just before it failed at failureUptime.
 func estimateStreamRate(snapshot *state.Snapshot, id state.StreamID, failureUptime time.Duration) (rate float64) {
 	for _, cut := range snapshot.Cuts {
-		byteCount := snapshot.Coordinator.Latest.Positions[id] - cut.Positions[id]
-		rate = max(rate, float64(byteCount)/max(failureUptime-cut.Uptime, minRateInterval).Seconds())
+		spanCount := snapshot.Coordinator.Latest.SpanCounts[id] - cut.SpanCounts[id]
+		rate = max(rate, float64(spanCount)/max(failureUptime-cut.Uptime, minRateInterval).Seconds())
 	}
 	return rate
 }
@@ -82,14 +82,14 @@ func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortf
 	return shortfall, true
 }
 
-// inflatesRate reports whether next's cut adds enough bytes from earlier times to distort a comparison with
+// inflatesRate reports whether next's cut adds enough spans from earlier times to distort a comparison with
 // baselineRate: those of late streams that have returned, or of uptime that a change of coordinator has lost.
 func inflatesRate(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, baselineRate float64) bool {
-	var byteCount int64
+	var spanCount int64
 	for id := range snapshot.Coordinator.LateStreams {
-		byteCount += max(next.Latest.Positions[id]-snapshot.Coordinator.Latest.Positions[id], 0)
+		spanCount += max(next.Latest.SpanCounts[id]-snapshot.Coordinator.Latest.SpanCounts[id], 0)
 	}
-	return poll.StartsTerm || float64(byteCount) > state.MaxLackingShare/2*baselineRate*minRateInterval.Seconds()
+	return poll.StartsTerm || float64(spanCount) > state.MaxLackingShare/2*baselineRate*minRateInterval.Seconds()
 }
 
 // hasRateRecovered ignores the time until the streams were missing, in which a burst of retries inflates the rate.
