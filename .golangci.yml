@@ -79,19 +79,19 @@ linters:
         below-ruleset:
           files:
             - "!$test"
-            - "**/internal/{storage,state,aggregate,api,fingerprint,otlp,promview,rules,traceblock,meta,security,transport,base}/**"
+            - "**/internal/{storage,state,aggregate,api,fingerprint,otlp,promview,rules,teams,traceblock,meta,security,transport,base}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/ruleset, desc: it is in a higher layer}
         below-storage:
           files:
             - "!$test"
-            - "**/internal/{state,aggregate,api,fingerprint,otlp,promview,rules,traceblock,meta,security,transport,base}/**"
+            - "**/internal/{state,aggregate,api,fingerprint,otlp,promview,rules,teams,traceblock,meta,security,transport,base}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/storage, desc: it is in a higher layer}
         below-state:
           files:
             - "!$test"
-            - "**/internal/{aggregate,api,fingerprint,otlp,promview,rules,traceblock,meta,security,transport,base}/**"
+            - "**/internal/{aggregate,api,fingerprint,otlp,promview,rules,teams,traceblock,meta,security,transport,base}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/state, desc: it is in a higher layer}
         below-data:
@@ -103,6 +103,7 @@ linters:
             - {pkg: github.com/spanfold/spanfold/internal/otlp, desc: it is in a higher layer}
             - {pkg: github.com/spanfold/spanfold/internal/promview, desc: it is in a higher layer}
             - {pkg: github.com/spanfold/spanfold/internal/rules, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/teams, desc: it is in a higher layer}
             - {pkg: github.com/spanfold/spanfold/internal/traceblock, desc: it is in a higher layer}
         below-meta:
           files: ["!$test", "**/internal/base/**"]

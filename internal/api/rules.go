@@ -29,6 +29,8 @@ type ApplyRequest struct {
 	RollbackTo *int64 `json:"rollback_to,omitempty"`
 	// Suspension suspends or resumes rules instead of applying Files.
 	Suspension *Suspension `json:"suspension,omitempty"`
+	// Teams replaces the teams instead of applying Files. Prune then allows the removal of teams that have rules.
+	Teams *RuleFile `json:"-"`
 	// BaseRuleSet makes the request fail if it would modify a rule that has changed since that set.
 	BaseRuleSet *int64 `json:"base_rule_set,omitempty"`
 	// AppliedBy is the name of the request's token. The server sets it.

@@ -10,6 +10,10 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 const (
@@ -46,6 +50,11 @@ type storedRule struct {
 	JoinsGroupFields bool              `json:"joins_group_fields,omitempty"`
 	TrimsTraceIDs    bool              `json:"trims_trace_ids,omitempty"`
 	HasWideIntegers  bool              `json:"wide_integers,omitempty"`
+	// Of the rules in an array that have the same Ownership, only the first stores it. The others have its
+	// OwnershipNumber, which counts from 1.
+	Ownership       string     `json:"ownership,omitempty"`
+	OwnershipNumber int        `json:"ownership_number,omitempty"`
+	Teams           []api.Team `json:"teams,omitempty"`
 }
 
 func newStoredRule(rule *Rule) storedRule {
@@ -55,6 +64,7 @@ func newStoredRule(rule *Rule) storedRule {
 		MaxBytes: rule.MaxBytes, SkipsExport: rule.SkipsExport, Suspension: rule.Suspension,
 		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
 		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs, HasWideIntegers: rule.HasWideIntegers,
+		Ownership: rule.Ownership.Encode(), Teams: rule.teamSet.List(),
 	}
 }
 
@@ -84,8 +94,15 @@ func EncodeSet(ruleList []*Rule) []byte {
 // writeRuleArray holds the JSON of only one rule at a time.
 func writeRuleArray(output io.Writer, ruleList []*Rule) error {
 	pending := []byte{'['}
+	ownershipNumbers := map[xxh3.Uint128]int{}
 	for _, rule := range ruleList {
-		encoded, err := json.Marshal(newStoredRule(rule))
+		stored := newStoredRule(rule)
+		if stored.OwnershipNumber = ownershipNumbers[rule.Ownership.GetHash()]; stored.OwnershipNumber > 0 {
+			stored.Ownership = ""
+		} else if rule.Ownership != nil {
+			ownershipNumbers[rule.Ownership.GetHash()] = len(ownershipNumbers) + 1
+		}
+		encoded, err := json.Marshal(stored)
 		if err != nil {
 			return err
 		}
@@ -129,6 +146,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 		return nil, fmt.Errorf("decode rule set: %w", err)
 	}
 	ruleList := make([]*Rule, len(stored))
+	var ownerships []*teams.Ownership
 	for index, source := range stored {
 		rule := &Rule{
 			Name: source.Name, Group: source.Group, Team: source.Team, Expression: source.Expression, Keep: source.Keep,
@@ -138,10 +156,29 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers, SkipsExport: source.SkipsExport,
 			JoinWindows: source.JoinWindows, SampleRatio: source.SampleRatio,
 		}
+		if ownerships, err = rule.decodeTeams(source, ownerships); err != nil {
+			return nil, fmt.Errorf("decode rule set: rule %q: %w", rule.Name, err)
+		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule
 	}
 	return ruleList, nil
+}
+
+// decodeTeams sets Ownership and teamSet. It returns ownerships, those of the preceding rules, with any new one.
+func (r *Rule) decodeTeams(source storedRule, ownerships []*teams.Ownership) (_ []*teams.Ownership, err error) {
+	switch number := source.OwnershipNumber; {
+	case number < 0 || number > len(ownerships):
+		err = fmt.Errorf("ownership_number is %d, expected at most %d", number, len(ownerships))
+	case number > 0:
+		r.Ownership = ownerships[number-1]
+	case source.Ownership != "":
+		r.Ownership, err = teams.DecodeOwnership(source.Ownership)
+		ownerships = append(ownerships, r.Ownership)
+	default:
+		r.teamSet, err = teams.NewSet(source.Teams)
+	}
+	return ownerships, err
 }
 
 func decodeStoredRules(encoded []byte) ([]storedRule, error) {
@@ -205,7 +242,7 @@ func (interner *stringInterner) internString(text string) string {
 
 func (interner *stringInterner) internRule(rule *storedRule) {
 	interner.byteCount += decodedRuleBytes
-	for _, text := range []*string{&rule.Name, &rule.Group, &rule.Team, &rule.Expression, &rule.Suspension} {
+	for _, text := range []*string{&rule.Name, &rule.Group, &rule.Team, &rule.Expression, &rule.Suspension, &rule.Ownership} {
 		*text = interner.internString(*text)
 	}
 	for name, value := range rule.Labels {

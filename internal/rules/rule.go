@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // Default cardinality budgets of a recording rule, per collector and flush.
@@ -20,7 +21,7 @@ const (
 	DefaultMaxBytes  = 64 << 20
 )
 
-// Version is a hash of a rule's name, expression, labels, interval, JoinWindows and SampleRatio, and of the markers of its semantics.
+// Version is a hash of a rule's name, expression, labels, interval, JoinWindows, SampleRatio and Ownership, and of the markers of its semantics.
 type Version uint64
 
 // String returns 16 hexadecimal digits.
@@ -45,6 +46,8 @@ type Rule struct {
 	SkipsExport bool // The rule file says `export: false`. Like the budgets, it is not part of Version.
 	Version     Version
 	Query       *traceql.Query
+	// Ownership is nil unless Team is listed. The rule then matches only the spans that it owns. See BindTeams.
+	Ownership *teams.Ownership
 	// Suspension is the reason why the rule is not evaluated, or empty. Rule files cannot set it.
 	Suspension string
 	// IsLegacy and IsRevised are those of Query. They are stored, so a rule has its Version without being parsed.
@@ -57,6 +60,8 @@ type Rule struct {
 	TrimsTraceIDs bool
 	// HasWideIntegers marks a rule that could round an integer outside the int64 range if release 0.3.0 had stored it.
 	HasWideIntegers bool
+
+	teamSet *teams.Set // See PrependTeams.
 }
 
 // One of these markers follows the labels in the hash input of a rule with HasWideIntegers, TrimsTraceIDs,
@@ -100,6 +105,10 @@ func (r *Rule) computeVersion() Version {
 	}
 	if r.IsSample() { // No name is empty, so the input stays unambiguous.
 		encoded = binary.LittleEndian.AppendUint64(append(encoded, 0), math.Float64bits(*r.SampleRatio))
+	}
+	if r.Ownership != nil { // No ratio has these bits, which are a NaN.
+		hash := r.Ownership.GetHash().Bytes()
+		encoded = append(binary.LittleEndian.AppendUint64(append(encoded, 0), math.MaxUint64), hash[:]...)
 	}
 	for _, part := range parts {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(part))), part...)

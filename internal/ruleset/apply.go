@@ -100,14 +100,14 @@ func (update *setUpdate) combineWith(baseNumber int64, clusterRatio float64) (er
 	}
 	if update.upgradedNumber != 0 {
 		// A set at the size limit must be upgraded too, and grows by only one key per revised rule.
-		update.encoded = rules.EncodeSet(update.combined)
-	} else if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
+		update.encoded = rules.EncodeSet(update.listEntries(update.combined))
+	} else if update.encoded, err = encodeWithinLimit(update.listEntries(update.combined)); err != nil {
 		return err
 	}
 	if update.base, err = update.readPrecedingSet(baseNumber); err != nil {
 		return err
 	}
-	update.deltaOfBase, update.interimSets = selectDelta(update.base, update.combined, len(update.encoded), maxInlineBytes), map[int64]*interimSet{}
+	update.deltaOfBase, update.interimSets = selectDelta(update.base, update.listEntries(update.combined), len(update.encoded), maxInlineBytes), map[int64]*interimSet{}
 	update.baseNumber, update.attemptCount, update.timeline = baseNumber, 0, nil
 	return writeVersions(update.environment.Meta, update.changes)
 }

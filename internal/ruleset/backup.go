@@ -40,7 +40,7 @@ func SaveSets(store meta.Store, schedule state.Schedule) ([]SavedSet, error) {
 		earlierCount, isNewest := rules.ParseDeltaChain(encoded).SetCount, activation.Number == schedule.FindNewestNumber()
 		start := int64(len(sets)) - earlierCount
 		if earlierCount > 0 && (isNewest || start < 0 || sets[start].Number != activation.Number-earlierCount) {
-			ruleList, err := ReadUnparsedSet(store, activation.Number)
+			ruleList, err := NewSetReader(store).readEntries(activation.Number)
 			if err != nil {
 				return nil, err
 			}
@@ -101,7 +101,7 @@ func ListScheduleWrites(
 		Number: newest.Number + 1, AppliedAt: coordinator.ClusterTime, AppliedBy: appliedBy,
 		From:      max(newest.From, coordinator.FirstWindow, coordinator.FixedBefore),
 		Intervals: newest.Intervals, RuleCount: newest.RuleCount, JoinWindows: newest.JoinWindows, JoinInterval: newest.JoinInterval,
-		LowestSampleRatio: newest.LowestSampleRatio, LowestPositiveRatio: newest.LowestPositiveRatio,
+		LowestSampleRatio: newest.LowestSampleRatio, LowestPositiveRatio: newest.LowestPositiveRatio, TeamsHash: newest.TeamsHash,
 	}
 	activations[len(activations)-1].Until = copied.From
 	copiedSet, _ := listSetWrites(copied.Number, newest.Encoded, maxInlineBytes)

@@ -69,11 +69,12 @@ func (cache *Cache) Load(activations []state.Activation) error {
 	}
 	parser := rules.NewSetParser(cache.IndexVersions())
 	for _, number := range slices.Sorted(maps.Keys(storedSets)) {
-		ruleList, err := parser.ParseEvaluatedRules(storedSets[number])
+		_, stored := rules.SplitTeams(storedSets[number])
+		ruleList, err := parser.ParseEvaluatedRules(stored)
 		if err != nil {
 			return err
 		}
-		cache.addSet(number, storedSets[number], ruleList)
+		cache.addSet(number, stored, ruleList)
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -95,7 +96,7 @@ func (cache *Cache) readMissingSets(activations []state.Activation) (map[int64][
 		if reader == nil {
 			reader = cmp.Or(cache.idleReader.Swap(nil), NewSetReader(cache.store))
 		}
-		stored, err := reader.ReadSet(activation.Number)
+		stored, err := reader.readEntries(activation.Number)
 		if err != nil {
 			return nil, err
 		}

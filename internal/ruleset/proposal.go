@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // proposal is a validated request to change the rules. Apply and Diff share it.
@@ -29,6 +30,8 @@ type proposal struct {
 	// storedSets holds the results of readStoredSet, so that a repeated attempt fits between two ticks.
 	storedSets map[int64][]*rules.Rule
 	setReader  *SetReader
+	// teams are those of the sets that the proposal creates, and previousTeams those of the newest set.
+	teams, previousTeams *teams.Set
 }
 
 // Diff returns what Apply would change, and writes nothing.
@@ -43,7 +46,7 @@ func Diff(environment *state.Environment, store meta.Store, request api.ApplyReq
 	}
 	combined, changes, err := proposed.computeChanges(newestNumber)
 	if err == nil {
-		_, err = encodeWithinLimit(combined)
+		_, err = encodeWithinLimit(proposed.listEntries(combined))
 	}
 	if err == nil {
 		_, err = listVersionWrites(changes)
@@ -63,6 +66,9 @@ func newProposal(environment *state.Environment, store meta.Store, request api.A
 	proposed = &proposal{
 		environment: environment, store: store, request: request,
 		scope: rules.Scope{Team: request.Team, Prune: request.Prune, PruneGroups: slices.Sorted(slices.Values(request.PruneGroups)), IsRollback: request.RollbackTo != nil},
+	}
+	if request.Teams != nil {
+		return proposed, proposed.parseTeams()
 	}
 	if request.Suspension != nil && !proposed.scope.IsRollback && len(request.Files) == 0 {
 		return proposed, validateSuspension(request.Suspension)
@@ -140,6 +146,9 @@ func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []r
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := proposed.loadTeams(newestNumber, newest); err != nil {
+		return nil, nil, err
+	}
 	if team := proposed.scope.Team; team != "" && len(proposed.applied.Rules) == 0 && proposed.scope.IsRollback &&
 		!slices.ContainsFunc(newest, func(rule *rules.Rule) bool { return rule.Team == team }) {
 		return nil, nil, api.NewNotFoundError(fmt.Errorf("team %q has no rules in rule set %d or in the newest set", team, *proposed.request.RollbackTo))
@@ -151,7 +160,7 @@ func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []r
 	if err != nil {
 		return nil, nil, api.NewBadRequestError(err)
 	}
-	if combined, err = proposed.retainSuspensions(combined, newest); err != nil {
+	if combined, err = proposed.retainSuspensions(rules.BindTeams(combined, proposed.teams), newest); err != nil {
 		return nil, nil, err
 	}
 	changes := rules.Compare(newest, combined)

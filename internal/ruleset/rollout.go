@@ -8,6 +8,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/rules/tracepolicy"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // Current is the newest rule set that a collector holds.
@@ -15,6 +16,7 @@ type Current struct {
 	Number int64
 	// KeepProgram has the keep and sample rules. It is nil if the collector holds no rule set.
 	KeepProgram *tracepolicy.Program
+	Teams       *teams.Set
 }
 
 // Rollout loads each rule set into a collector's cache, at that collector's turn in the set's rollout.
@@ -22,6 +24,7 @@ type Rollout struct {
 	Cache       *Cache
 	environment *state.Environment
 	maxNumber   int64
+	teamsCache  TeamsCache
 	current     atomic.Pointer[Current]
 }
 
@@ -62,9 +65,13 @@ func (rollout *Rollout) LoadDueSets() error {
 	if err := rollout.Cache.Load(due); err != nil {
 		return err
 	}
+	teamSet, err := rollout.teamsCache.Read(rollout.environment.Meta, state.Schedule{Activations: due})
+	if err != nil {
+		return err
+	}
 	number := due[len(due)-1].Number
 	ruleList, _ := rollout.Cache.getSet(number)
-	rollout.current.Store(&Current{Number: number, KeepProgram: tracepolicy.Compile(ruleList)})
+	rollout.current.Store(&Current{Number: number, KeepProgram: tracepolicy.Compile(ruleList), Teams: teamSet})
 	return nil
 }
 

@@ -145,7 +145,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
 			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy,
-			IsInterim: index < len(planned)-1, LowestSampleRatio: rules.FindLowestSampleRatio(set.ruleList),
+			TeamsHash: update.teams.GetHash(), IsInterim: index < len(planned)-1, LowestSampleRatio: rules.FindLowestSampleRatio(set.ruleList),
 		}
 		for _, rule := range set.ruleList {
 			if rule.IsSample() && !rule.IsSuspended() {
@@ -175,26 +175,26 @@ func (update *setUpdate) listSetWrites(planned []createdSet) (writes []meta.Writ
 	previous, remainingBytes := update.base, maxInlineBytes
 	update.parts = nil
 	for index, set := range planned {
-		stored := update.deltaOfBase
+		stored, entries := update.deltaOfBase, update.listEntries(set.ruleList)
 		if len(planned) > 1 {
-			stored = selectDelta(previous, set.ruleList, len(update.encoded), remainingBytes)
+			stored = selectDelta(previous, entries, len(update.encoded), remainingBytes)
 		}
 		if stored == nil {
 			if set.encoded == nil {
-				set.encoded = rules.EncodeSet(set.ruleList)
+				set.encoded = rules.EncodeSet(entries)
 			}
 			stored = set.encoded
 		}
 		write, parts := listSetWrites(update.baseNumber+1+int64(index), stored, remainingBytes)
 		writes, update.parts = append(writes, write), append(update.parts, parts...)
-		previous, remainingBytes = precedingSet{set.ruleList, stored}, remainingBytes-len(write.Value)
+		previous, remainingBytes = precedingSet{entries, stored}, remainingBytes-len(write.Value)
 	}
 	return writes
 }
 
 func (update *setUpdate) isUnchanged() bool {
 	return update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber &&
-		!update.isAbandoning()
+		!update.isAbandoning() && !update.changesTeams()
 }
 
 // endReplacedSets ends the set that precedes first, and cancels those that would have taken effect after it.

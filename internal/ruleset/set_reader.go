@@ -6,6 +6,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // SetReader reads many rule sets at the cost of their differences. It retains the end of one chain of deltas, so it needs
@@ -22,6 +23,20 @@ func NewSetReader(store meta.Store) *SetReader { return &SetReader{store: store}
 
 // ReadSet is ReadUnparsedSet, except that the results share their equal rules, and must not be modified.
 func (reader *SetReader) ReadSet(number int64) ([]*rules.Rule, error) {
+	entries, err := reader.readEntries(number)
+	_, ruleList := rules.SplitTeams(entries)
+	return ruleList, err
+}
+
+// ReadTeams returns the teams of a rule set.
+func (reader *SetReader) ReadTeams(number int64) (*teams.Set, error) {
+	entries, err := reader.readEntries(number)
+	teamSet, _ := rules.SplitTeams(entries)
+	return teamSet, err
+}
+
+// readEntries returns the argument of rules.SplitTeams.
+func (reader *SetReader) readEntries(number int64) ([]*rules.Rule, error) {
 	if number == 0 {
 		return nil, nil
 	}
@@ -65,7 +80,7 @@ func (reader *SetReader) readChain(number int64) error {
 	return nil
 }
 
-// retainOnly forgets all sets but number, which ReadSet has returned as ruleList after reading the whole set wholeNumber.
+// retainOnly forgets all sets but number, which readEntries has returned as ruleList after reading the whole set wholeNumber.
 func (reader *SetReader) retainOnly(wholeNumber, number int64, ruleList []*rules.Rule) {
 	reader.wholeNumber, reader.firstNumber, reader.chain = wholeNumber, number, [][]*rules.Rule{ruleList}
 }

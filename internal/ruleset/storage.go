@@ -54,8 +54,8 @@ func readEncodedSet(store meta.Store, number int64) ([]byte, error) {
 
 // precedingSet is the rule set that a new one follows. It is zero for the first.
 type precedingSet struct {
-	ruleList []*rules.Rule
-	encoded  []byte // As stored.
+	ruleList []*rules.Rule // With the entry of rules.PrependTeams.
+	encoded  []byte        // As stored.
 }
 
 // selectDelta returns ruleList as a delta of the set previous. It returns nil if that exceeds maxBytes, or if the
@@ -73,7 +73,7 @@ func selectDelta(previous precedingSet, ruleList []*rules.Rule, wholeBytes, maxB
 }
 
 func (proposed *proposal) readPrecedingSet(number int64) (set precedingSet, err error) {
-	if set.ruleList, err = proposed.readStoredSet(number); err == nil && number > 0 {
+	if set.ruleList, err = proposed.setReader.readEntries(number); err == nil && number > 0 {
 		set.encoded, err = readEncodedSet(proposed.environment.Meta, number)
 	}
 	return set, err

@@ -31,7 +31,7 @@ func validateSuspension(suspension *api.Suspension) error {
 
 // combineRules returns the rules that the proposal makes of those of the newest set.
 func (proposed *proposal) combineRules(newest []*rules.Rule) ([]*rules.Rule, error) {
-	if proposed.upgradedNumber != 0 {
+	if proposed.upgradedNumber != 0 || proposed.request.Teams != nil {
 		return newest, nil
 	}
 	if proposed.request.Suspension != nil {

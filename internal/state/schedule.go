@@ -34,6 +34,8 @@ type Activation struct {
 	LowestSampleRatio *float64 `json:"lowest_sample_ratio,omitempty"`
 	// LowestPositiveRatio ignores the rules with the ratio 0. It is 0 without any other.
 	LowestPositiveRatio float64 `json:"lowest_positive_ratio,omitempty"`
+	// TeamsHash identifies the teams of the set. It is empty without teams.
+	TeamsHash string `json:"teams_hash,omitempty"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
 	// Abandoned holds the windows of the set's rules that an operator has given up.

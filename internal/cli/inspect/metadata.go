@@ -125,12 +125,13 @@ func (reader *fileReader) decodeRules(encoded []byte) (formatted []*api.Rule, er
 	if reader.lastRuleSet, err = rules.DecodeNextSet(reader.lastRuleSet, encoded); err != nil {
 		return nil, err
 	}
+	_, ruleList := rules.SplitTeams(reader.lastRuleSet)
 	isParsed := func(rule *rules.Rule) bool { return rule.Query != nil }
-	if err := rules.ParseQueries(slices.DeleteFunc(slices.Clone(reader.lastRuleSet), isParsed)); err != nil {
+	if err := rules.ParseQueries(slices.DeleteFunc(slices.Clone(ruleList), isParsed)); err != nil {
 		return nil, err
 	}
-	formatted = make([]*api.Rule, len(reader.lastRuleSet))
-	for index, rule := range reader.lastRuleSet {
+	formatted = make([]*api.Rule, len(ruleList))
+	for index, rule := range ruleList {
 		reader.versions[rule.Version], formatted[index] = rule, rules.FormatRule(rule)
 	}
 	return formatted, nil
