@@ -22,27 +22,52 @@ func (snapshot *Snapshot) AssignCombiners() map[string]string {
 			workers[node.Zone] = append(workers[node.Zone], node.ID)
 		}
 	}
-	combiners := make(map[string]string, len(snapshot.Nodes))
+	combiners, addedCounts := make(map[string]string, len(snapshot.Nodes)), snapshot.countAddedPartitions()
 	for zone, members := range collectors {
 		if len(members) >= MinCombinedCollectors {
-			snapshot.assignZoneCombiners(combiners, members, workers[zone])
+			snapshot.assignZoneCombiners(combiners, members, workers[zone], addedCounts)
 		}
 	}
 	return combiners
 }
 
+// countAddedPartitions returns, by worker ID, the partitions beyond the whole number that every owner could have.
+func (snapshot *Snapshot) countAddedPartitions() map[string]int {
+	counts := make(map[string]int, len(snapshot.Coordinator.Assignments))
+	for _, id := range snapshot.Coordinator.Assignments {
+		counts[id]++
+	}
+	for id := range counts {
+		counts[id] = max(counts[id]-len(snapshot.Coordinator.Assignments)/len(counts), 0)
+	}
+	return counts
+}
+
+// listUsableCombiners omits the workers with added partitions, but leaves at least half of combinerCount.
+func (snapshot *Snapshot) listUsableCombiners(workers []string, combinerCount int, addedCounts map[string]int) []string {
+	usable := slices.DeleteFunc(slices.Clone(workers), snapshot.isUnusableCombiner)
+	removableCount := len(usable) - (combinerCount+1)/2
+	return slices.DeleteFunc(usable, func(id string) bool {
+		if addedCounts[id] > 0 {
+			removableCount--
+		}
+		return addedCounts[id] > 0 && removableCount >= 0
+	})
+}
+
 // assignZoneCombiners gives each combiner a range of collectors, so that an added collector moves few others. An
 // unusable combiner's range goes to a spare worker, or else is spread over all usable ones.
-func (snapshot *Snapshot) assignZoneCombiners(combiners map[string]string, collectors, workers []string) {
-	usable := slices.DeleteFunc(slices.Clone(workers), snapshot.isUnusableCombiner)
+func (snapshot *Snapshot) assignZoneCombiners(combiners map[string]string, collectors, workers []string, addedCounts map[string]int) {
+	combinerCount := min(len(workers), (len(collectors)+collectorsPerCombiner-1)/collectorsPerCombiner)
+	usable := snapshot.listUsableCombiners(workers, combinerCount, addedCounts)
 	if len(usable) == 0 {
 		return
 	}
-	combinerCount := min(len(workers), (len(collectors)+collectorsPerCombiner-1)/collectorsPerCombiner)
-	spares := slices.DeleteFunc(slices.Clone(workers[combinerCount:]), snapshot.isUnusableCombiner)
+	isUnusable := func(id string) bool { return !slices.Contains(usable, id) }
+	spares := slices.DeleteFunc(slices.Clone(workers[combinerCount:]), isUnusable)
 	for workerIndex, worker := range workers[:combinerCount] {
 		candidates := []string{worker}
-		if snapshot.isUnusableCombiner(worker) {
+		if isUnusable(worker) {
 			if candidates = usable; len(spares) > 0 {
 				candidates, spares = spares[:1], spares[1:]
 			}

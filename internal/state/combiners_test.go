@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 )
 
@@ -52,6 +53,27 @@ func TestOnlyMembersOfUnusableCombinerMove(t *testing.T) {
 	for collector, worker := range before {
 		if expected[worker] > 0 && after[collector] != worker {
 			t.Errorf("the combiner of %s is %s, expected %s", collector, after[collector], worker)
+		}
+	}
+}
+
+func TestWorkersWithAddedPartitionsAreNoCombiners(t *testing.T) {
+	for assignments, expected := range map[string][4]int{
+		"0 1 2":           {12, 12, 12, 12},
+		"0 0 1 1 2 2 3 3": {12, 12, 12, 12},
+		"0 1 1 2 3":       {16, 0, 16, 16},
+		"0 0 1 1 2 2 3":   {0, 0, 24, 24},
+	} {
+		snapshot := &Snapshot{}
+		addZone(snapshot, "a", 48, 4)
+		for index := range strings.FieldsSeq(assignments) {
+			snapshot.Coordinator.Assignments = append(snapshot.Coordinator.Assignments, "a-worker-00"+index)
+		}
+		counts := countMembers(snapshot.AssignCombiners())
+		for index, expectedCount := range expected {
+			if actual := counts[fmt.Sprint("a-worker-00", index)]; actual != expectedCount {
+				t.Errorf("with the assignments %s, worker %d has %d members, expected %d", assignments, index, actual, expectedCount)
+			}
 		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 	// slowMoveInterval lets the effect of relieving one worker show before the next loses its partitions.
 	slowMoveInterval = 30 * time.Second
 	// At most one in workersPerSlowWorker workers, or else one, is published as slow.
-	workersPerSlowWorker = 8
+	workersPerSlowWorker = 4
 )
 
 var laggingSteps = [...]state.Kind{state.KindDecide, state.KindStore, state.KindMerge}
