@@ -143,7 +143,7 @@ func listLaggingPartitions(snapshot *state.Snapshot, step state.Kind, window int
 	var reasons []string
 	for partition, cursor := range snapshot.Cursors.ListStep(step) {
 		if cursor.ClosedBefore <= window {
-			reasons = append(reasons, fmt.Sprintf("%s: partition %d on %s", step, partition, snapshot.Coordinator.Assignments[partition]))
+			reasons = append(reasons, fmt.Sprintf("%s: partition %d on %s", step, partition, snapshot.Coordinator.FindStepWorker(step, partition)))
 		}
 	}
 	return reasons

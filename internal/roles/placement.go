@@ -28,6 +28,12 @@ func (worker *worker) isAssigned(snapshot *state.Snapshot, partition int) bool {
 	return partition < len(assignments) && assignments[partition] == self.ID && snapshot.IsCurrent(self)
 }
 
+// runsStep is isAssigned for a step that may have a delegate.
+func (worker *worker) runsStep(snapshot *state.Snapshot, step state.Kind, partition int) bool {
+	self := worker.node.environment.Self.Process
+	return snapshot.Coordinator.FindStepWorker(step, partition) == self.ID && snapshot.IsCurrent(self)
+}
+
 func (worker *worker) isFollower(snapshot *state.Snapshot, partition int) bool {
 	self := worker.node.environment.Self.Process
 	return snapshot.Coordinator.Followers[partition] == self.ID && snapshot.IsCurrent(self)

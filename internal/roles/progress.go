@@ -62,7 +62,7 @@ func (worker *worker) measureStall(snapshot *state.Snapshot) (maxDuration time.D
 			continue
 		}
 		revision := cursors[tracker.step][tracker.partition].Revision
-		maxDuration = max(maxDuration, tracker.measureStall(worker.isAssigned(snapshot, tracker.partition), revision, now))
+		maxDuration = max(maxDuration, tracker.measureStall(worker.runsStep(snapshot, tracker.step, tracker.partition), revision, now))
 	}
 	return maxDuration
 }

@@ -54,14 +54,14 @@ func (worker *worker) startConsumerTask(step string, partition int, consumer con
 	timer := state.RunTimer{Environment: worker.node.environment, Step: steptime.Step(step)}
 	advance := worker.trackProgress(state.Kind(step), partition, consumer.Advance)
 	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
-		if !worker.isAssigned(snapshot, partition) || snapshot.AwaitsFork(partition) {
+		if !worker.runsStep(snapshot, state.Kind(step), partition) || snapshot.AwaitsFork(partition) {
 			consumer.ReleaseInputs()
 			return nil
 		}
 		defer timer.StartRun()()
 		return advance(snapshot)
 	}).hasNewInput = func(previous, current *state.Snapshot) bool {
-		return current.Revision != previous.Revision && worker.isAssigned(current, partition)
+		return current.Revision != previous.Revision && worker.runsStep(current, state.Kind(step), partition)
 	}
 }
 

@@ -196,6 +196,8 @@ type Coordinator struct {
 	Assignments []string `json:"assignments"`
 	// Followers holds, by partition, the ID of the worker that loads it for a planned move.
 	Followers map[int]string `json:"followers,omitempty"`
+	// Delegates holds, by the name of its cursor, the ID of the worker that runs a store or merge task for a slow owner.
+	Delegates map[RecordName]string `json:"delegates,omitempty"`
 	// SlowWorkers holds the IDs of the workers that others should not wait for, the most recently found last.
 	SlowWorkers []string `json:"slow_workers,omitempty"`
 	// Unreachable holds the sorted IDs of the nodes whose heartbeats fail, or that answer no poll at all.
