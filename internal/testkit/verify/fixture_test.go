@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -164,7 +165,7 @@ func (test *fixture) StreamResults(_ context.Context, query api.ResultQuery, vis
 }
 
 func (test *fixture) ListWindows(context.Context, *int64, *int64) ([]api.Window, error) {
-	return test.windows, nil
+	return slices.Clone(test.windows), nil
 }
 
 func (test *fixture) GetTrace(_ context.Context, hexID string) (api.Trace, error) {

@@ -166,6 +166,27 @@ func TestCheckLargeAllowsOnlyRequestsInDoubtToBeLost(t *testing.T) {
 	}
 }
 
+// Several machines share one check by ranges of windows, so each defect must be found by the range that contains it, and only by that.
+func TestLargeCheckFindsDefectsOnlyInItsRange(t *testing.T) {
+	fleet := buildSmallFleet()
+	correct := buildGeneratedCluster(fleet)
+	for _, defectiveWindow := range []int64{1000, 1001} {
+		defective := correct
+		defective.results = slices.Clone(correct.results)
+		for index, result := range defective.results {
+			if result.WindowStart == defectiveWindow && strings.HasSuffix(result.Rule, ":sum") {
+				defective.results[index].Value += "1"
+			}
+		}
+		for _, since := range []int64{1000, 1001} {
+			actual := requireValue(CheckLarge(t.Context(), []Source{{Fleet: fleet}}, &defective, LargeOptions{Since: since, Until: since + 1}))
+			if isViolationExpected := since == defectiveWindow; (actual.ViolationCount > 0) != isViolationExpected {
+				t.Errorf("defectiveWindow=%d Since=%d: report is %v (%v), expected a violation: %t", defectiveWindow, since, actual, actual.Err(), isViolationExpected)
+			}
+		}
+	}
+}
+
 func TestLargeCheckOmitsWindowsFromUntil(t *testing.T) {
 	fleet := buildSmallFleet()
 	cluster := buildGeneratedCluster(fleet)
