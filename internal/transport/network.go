@@ -33,6 +33,7 @@ const (
 	MethodGetHeldSpans
 	MethodProbeNodes
 	MethodMeasureCopy
+	MethodSearchObjects
 	MethodListKnownWorkers
 	MethodFindUpload
 	MethodListKnownOrigins
@@ -87,6 +88,7 @@ var methodNames = [methodCount]string{
 	MethodGetHeldSpans:    "get_held_spans",
 	MethodProbeNodes:      "probe_nodes",
 	MethodMeasureCopy:     "measure_copy",
+	MethodSearchObjects:   "search_objects",
 	MethodListScope:       "list_scope",
 	MethodSubmitAudit:     "submit_audit",
 	MethodRequestAudit:    "request_audit",
