@@ -20,10 +20,11 @@ type Estimate struct {
 
 // Preview estimates the effect of rules on the spans that ended in [Start, End).
 type Preview struct {
-	IsEstimate  bool    `json:"estimate"` // Always true.
-	Start       int64   `json:"start"`
-	End         int64   `json:"end"`
-	SampleRatio float64 `json:"sample_ratio"`
+	IsEstimate    bool    `json:"estimate"` // Always true.
+	Start         int64   `json:"start"`
+	End           int64   `json:"end"`
+	SampleRatio   float64 `json:"sample_ratio"`
+	WindowSeconds int64   `json:"window_seconds"` // The default interval of a rule.
 	// PartitionShare is the share of the stored traces that was scanned.
 	PartitionShare float64       `json:"partition_share"`
 	Spans          Estimate      `json:"spans"`

@@ -111,6 +111,9 @@ type Trace struct {
 
 // Status is the response of GET /spanfold/v1/status.
 type Status struct {
+	// Teams is present if the token reads only those teams. The status then has only the settings and the times.
+	Teams []string `json:"teams,omitempty"`
+
 	Coordinator         string `json:"coordinator"`
 	ClusterTime         int64  `json:"cluster_time"`
 	WindowSeconds       int64  `json:"window_seconds"`

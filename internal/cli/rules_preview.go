@@ -30,15 +30,15 @@ func (command *RulesPreviewCommand) Run(ctx context.Context) error {
 		return err
 	}
 	client := command.newClient()
-	var valueRules []*rules.Rule
-	if command.Values {
-		if valueRules, err = listValueRules(ctx, client, files); err != nil {
-			return err
-		}
-	}
 	preview, err := client.PreviewRules(ctx, api.PreviewRequest{Files: files, RangeSeconds: int64(command.Range / time.Second)})
 	if err != nil {
 		return err
+	}
+	var valueRules []*rules.Rule
+	if command.Values {
+		if valueRules, err = listValueRules(files, preview.WindowSeconds); err != nil {
+			return err
+		}
 	}
 	document := struct {
 		api.Preview

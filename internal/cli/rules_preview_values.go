@@ -29,12 +29,8 @@ type ruleValues struct {
 }
 
 // listValueRules returns the recording rules of files.
-func listValueRules(ctx context.Context, client *api.Client, files []api.RuleFile) (recordingRules []*rules.Rule, err error) {
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	ruleList, err := rules.Parse(files, status.WindowSeconds)
+func listValueRules(files []api.RuleFile, windowSeconds int64) (recordingRules []*rules.Rule, err error) {
+	ruleList, err := rules.Parse(files, windowSeconds)
 	for _, rule := range ruleList {
 		if !rule.Keep {
 			recordingRules = append(recordingRules, rule)
@@ -55,7 +51,7 @@ func queryRuleValues(ctx context.Context, client *api.Client, ruleList []*rules.
 		queryWindows := func(windowCount int64) (api.MetricsResponse, error) {
 			response, _, err := client.QueryTraceMetrics(ctx, url.Values{
 				"q": {rule.Expression}, "start": {strconv.FormatInt(end-windowCount*interval, 10)}, "end": {strconv.FormatInt(end, 10)},
-				"step": {strconv.FormatInt(interval, 10)}, "exemplars": {"0"},
+				"step": {strconv.FormatInt(interval, 10)}, "exemplars": {"0"}, "team": {rule.Team},
 			})
 			return response, err
 		}

@@ -19,12 +19,10 @@ func TestPreviewValuesQueriesWindowsOfEachRecordingRule(t *testing.T) {
 	var queries []string
 	stdout, err := runAPICommand(t, func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
-		case "/spanfold/v1/status":
-			fmt.Fprint(writer, `{"window_seconds":60}`)
 		case "/spanfold/v1/rules/preview":
-			fmt.Fprint(writer, `{"start":960,"end":1260,"spans":{"estimated":1}}`)
+			fmt.Fprint(writer, `{"start":960,"end":1260,"window_seconds":60,"spans":{"estimated":1}}`)
 		default:
-			queries = append(queries, fmt.Sprintln(request.FormValue("q"), request.FormValue("start"), request.FormValue("end"), request.FormValue("step")))
+			queries = append(queries, fmt.Sprintln(request.FormValue("q"), request.FormValue("start"), request.FormValue("end"), request.FormValue("step"), request.FormValue("team")))
 			if len(queries) == 1 {
 				http.Error(writer, "too many groups", http.StatusUnprocessableEntity)
 				return
@@ -32,7 +30,7 @@ func TestPreviewValuesQueriesWindowsOfEachRecordingRule(t *testing.T) {
 			fmt.Fprint(writer, `{"accuracy":"exact","series":[{"labels":[{"key":"n","value":{"stringValue":"get"}}],"samples":[{"timestampMs":"1200000","value":2.5}]}]}`)
 		}
 	}, "rules", "preview", path, "--values")
-	if actual, expected := strings.Join(queries, ""), "{} | rate() by (name as n) 960 1200 120\n{} | rate() by (name as n) 1080 1200 120\n"; actual != expected {
+	if actual, expected := strings.Join(queries, ""), "{} | rate() by (name as n) 960 1200 120 g\n{} | rate() by (name as n) 1080 1200 120 g\n"; actual != expected {
 		t.Errorf("the queries are %q, expected %q", actual, expected)
 	}
 	if expected := "calls per 2m0s, exact: 1 of 1 series\nGROUP    TO 00:20:00\n{n=get}  2.5\n"; err != nil || !strings.HasSuffix(stdout, expected) {

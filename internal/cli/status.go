@@ -23,7 +23,9 @@ func (command *StatusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return command.writeDocument(status, func(output *printer) {
-		printClusterProgress(output, status)
+		if printClusterProgress(output, status); len(status.Teams) > 0 {
+			return
+		}
 		output.printLine("")
 		printNodeTable(output, status.Nodes)
 		output.printList("The oldest unsealed window waits for", status.WaitingFor)
@@ -38,10 +40,16 @@ func printClusterProgress(output *printer, status api.Status) {
 	for _, step := range []string{"cut", "released", "decided", "reduced", "stored", "merged"} {
 		cuts = append(cuts, fmt.Sprintf("%s=%d", step, status.Cuts[step]))
 	}
-	table := output.startTable("Coordinator:", status.Coordinator)
-	table.addRow("Redundant:", status.Redundant)
-	table.addRow("Copies verified:", formatVerification(status))
-	table.addRow("Storage:", formatStorage(status.Storage))
+	seesCluster, heading := len(status.Teams) == 0, []any{"Coordinator:", status.Coordinator}
+	if !seesCluster {
+		heading = []any{"Teams:", strings.Join(status.Teams, ", ")}
+	}
+	table := output.startTable(heading...)
+	if seesCluster {
+		table.addRow("Redundant:", status.Redundant)
+		table.addRow("Copies verified:", formatVerification(status))
+		table.addRow("Storage:", formatStorage(status.Storage))
+	}
 	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s hold=%s sample-ratio=%v partitions=%d",
 		formatSeconds(status.WindowSeconds), formatSeconds(status.LatenessSeconds),
 		formatSeconds(status.MaxClockSkewSeconds), formatSeconds(status.HoldSeconds), status.SampleRatio, status.PartitionCount))
@@ -54,7 +62,9 @@ func printClusterProgress(output *printer, status api.Status) {
 		table.addRow("Rules across spans:", fmt.Sprintf("settled before %s, sealed before %s",
 			formatUnixTime(status.JoinSettledBefore), formatUnixTime(status.JoinSealedBefore)))
 	}
-	table.addRow("Cuts:", strings.Join(cuts, " "))
+	if seesCluster {
+		table.addRow("Cuts:", strings.Join(cuts, " "))
+	}
 	table.flushRows()
 }
 

@@ -22,7 +22,7 @@ type TokenArguments struct {
 type TokensCreateCommand struct {
 	TokenArguments
 
-	Scopes     []security.Scope `help:"Permissions of the token: ingest, read, rules:TEAM or admin." name:"scope" placeholder:"SCOPE" required:""`
+	Scopes     []security.Scope `help:"Permissions of the token: ingest, read, read:TEAM, rules:TEAM or admin." name:"scope" placeholder:"SCOPE" required:""`
 	OutputFile string           `help:"New file to which the token is written." placeholder:"FILE" required:"" type:"path"`
 }
 

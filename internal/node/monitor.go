@@ -14,5 +14,5 @@ func (process *process) startMonitorServer(ctx context.Context) error {
 	if process.config.MonitorListen == "" {
 		return nil
 	}
-	return process.startHTTPServer(ctx, process.config.MonitorListen, process.monitor)
+	return process.startHTTPServer(ctx, process.config.MonitorListen, nil, process.monitor)
 }

@@ -267,7 +267,7 @@ func (process *process) startClientServers(
 		mux.Handle(tempoapi.PathPrefix, tempoapi.NewHandler(pipelineNode.Query()))
 		mux.Handle(promapi.PathPrefix, promapi.NewHandler(pipelineNode.Query(), config.PromQL))
 		handler := httpapi.RequireFormedCluster(newFormationCheck(store), mux)
-		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, handler))
+		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, nil, handler))
 	}
 	if config.hasRole(state.RoleCollector) {
 		err = errors.Join(err, process.startReceiver(ctx, pipelineNode.Sink()))
@@ -327,9 +327,10 @@ func findConnectionLimit() int {
 }
 
 // startHTTPServer serves handler with the node's TLS and access policy.
-func (process *process) startHTTPServer(ctx context.Context, address string, handler http.Handler) error {
+func (process *process) startHTTPServer(ctx context.Context, address string, readTeams httpapi.TeamSource, handler http.Handler) error {
 	server := &http.Server{
-		Handler: httpapi.RestrictAccess(process.newGuard(address), handler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		Handler:           httpapi.RestrictAccess(process.newGuard(address), readTeams, handler),
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(process.logger.Handler(), slog.LevelWarn),
 	}
 	process.addCleanup(server.Close)

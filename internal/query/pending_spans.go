@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/storage/task"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -28,7 +29,7 @@ const (
 // now. A span moves from a stream to an output and then to a block, so the streams are read first. Spans may repeat.
 // unstoredCount is the number of kept spans that the blocks lack.
 func (service *Service) readPendingSpans(
-	snapshot *state.Snapshot, id otlp.TraceID, unstoredCount int,
+	snapshot *state.Snapshot, id otlp.TraceID, unstoredCount int, reader *teams.Reader,
 ) ([]traceblock.StoredSpan, error) {
 	spans, heldErr := service.readHeldSpans(id)
 	var outputErr error
@@ -36,6 +37,9 @@ func (service *Service) readPendingSpans(
 		var reduced []traceblock.StoredSpan
 		reduced, outputErr = service.readOutputSpans(snapshot, id)
 		spans = append(spans, reduced...)
+	}
+	if err := traceblock.MaskSpans(reader, spans); err != nil {
+		return nil, err
 	}
 	budget := traceblock.Budget{MaxSpanCount: math.MaxInt, MaxBytes: maxPendingBytes}
 	count := 0

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/ruleset"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // listRowWarnings returns the warnings of a partial row of the rule window [start, end).
@@ -71,7 +72,7 @@ func (service *Service) visitResponseWarnings(
 	if err != nil {
 		return err
 	}
-	warnings, err := coverage.listResponseWarnings(ctx, timeline, query, selected)
+	warnings, err := coverage.listResponseWarnings(ctx, timeline.Restrict(teams.GetReader(ctx)), query, selected)
 	for _, warning := range warnings {
 		query.VisitWarning(warning)
 	}

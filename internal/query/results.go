@@ -55,6 +55,7 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	if err != nil {
 		return err
 	}
+	restrictVersions(ctx, versions)
 	if err := validateSelection(query, versions); err != nil {
 		return api.NewBadRequestError(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 func (service *Service) includeRuleArchives() meta.Store {
@@ -32,11 +33,13 @@ func (service *Service) ApplyRules(ctx context.Context, request api.ApplyRequest
 }
 
 // DiffRules returns what ApplyRules would change.
-func (service *Service) DiffRules(_ context.Context, request api.ApplyRequest) (api.RulesDiff, error) {
+func (service *Service) DiffRules(ctx context.Context, request api.ApplyRequest) (api.RulesDiff, error) {
 	if err := service.CheckStarted(); err != nil {
 		return api.RulesDiff{}, err
 	}
-	return ruleset.Diff(service.environment, service.includeRuleArchives(), request)
+	diff, err := ruleset.Diff(service.environment, service.includeRuleArchives(), request)
+	diff.Changes = restrictChanges(ctx, diff.Changes)
+	return diff, err
 }
 
 // readAppliedSets returns the activations in store before the set endNumber, without those of interim sets.
@@ -81,9 +84,9 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		changes := slices.DeleteFunc(rules.Compare(before, after), func(change rules.Change) bool { return !isSelected(change.Before) && !isSelected(change.After) })
+		changes := slices.DeleteFunc(rules.Compare(restrictRules(ctx, before), restrictRules(ctx, after)), func(change rules.Change) bool { return !isSelected(change.Before) && !isSelected(change.After) })
 		after = before
-		if len(changes) == 0 && (query.Rule != "" || query.Team != "") {
+		if len(changes) == 0 && (query.Rule != "" || query.Team != "" || teams.GetReader(ctx) != nil) {
 			continue
 		}
 		entryCount++
@@ -103,7 +106,7 @@ func formatRuleSet(activation state.Activation) api.RuleSet {
 }
 
 // GetRulesStatus returns all rule sets, and the newest one at each collector that the coordinator reaches.
-func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error) {
+func (service *Service) GetRulesStatus(ctx context.Context) (api.RulesStatus, error) {
 	snapshot, err := service.readSnapshot()
 	if err != nil {
 		return api.RulesStatus{}, err
@@ -114,10 +117,10 @@ func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error)
 	}
 	status := api.RulesStatus{RuleSets: []api.RuleSet{}, Collectors: map[string]int64{}}
 	for _, activation := range history {
-		status.RuleSets = append(status.RuleSets, formatRuleSet(activation))
+		status.RuleSets = append(status.RuleSets, restrictRuleSet(ctx, formatRuleSet(activation)))
 	}
 	suspended, readErr := ruleset.ReadSuspended(service.environment.Meta, snapshot)
-	for _, rule := range suspended {
+	for _, rule := range restrictRules(ctx, suspended) {
 		status.Suspended = append(status.Suspended, *rules.FormatRule(rule))
 	}
 	reports, _ := service.fetchReports(snapshot) // GetStatus reports a coordinator that does not answer.
@@ -140,11 +143,11 @@ func (service *Service) FindUnsealedStart(ctx context.Context, name string) (int
 	if err != nil {
 		return 0, err
 	}
-	return timeline.FindWindowStart(ctx, name, snapshot.FindSealedBoundary())
+	return timeline.Restrict(teams.GetReader(ctx)).FindWindowStart(ctx, name, snapshot.FindSealedBoundary())
 }
 
 // GetRuleSet returns one rule set with its rules.
-func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet, error) {
+func (service *Service) GetRuleSet(ctx context.Context, number int64) (api.RuleSet, error) {
 	history, err := ruleset.ReadHistory(service.environment.Meta)
 	if err == nil && len(history) > 0 && number < history[0].Number {
 		history, err = ruleset.ReadHistory(service.includeRuleArchives())
@@ -157,8 +160,8 @@ func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet
 		return api.RuleSet{}, api.NewNotFoundError(fmt.Errorf("rule set %d does not exist", number))
 	}
 	ruleList, err := ruleset.ReadUnparsedSet(service.includeRuleArchives(), number)
-	set := formatRuleSet(history[index])
-	for _, rule := range ruleList {
+	set := restrictRuleSet(ctx, formatRuleSet(history[index]))
+	for _, rule := range restrictRules(ctx, ruleList) {
 		formatted := rules.FormatRule(rule)
 		if end := history[index].FindRuleEnd(rule.Version); end < set.ActiveUntil && !rule.Keep {
 			formatted.ActiveUntil = end

@@ -43,8 +43,10 @@ type Service struct {
 	remoteRuns  *object.ReadCache
 	pages       sortedtable.PageCache
 	// traceReaders serve the queries for traces, by the partition that those had before any split.
-	traceReaders []*state.Reader
-	timeline     atomic.Pointer[ruleset.Timeline]
+	traceReaders   []*state.Reader
+	timeline       atomic.Pointer[ruleset.Timeline]
+	scheduleReader *state.Reader
+	teams          ruleset.TeamsCache
 }
 
 // NewService returns a service that refuses requests until Start. memoryBytes is the node's memory, or 0 if that is unknown.
@@ -58,7 +60,7 @@ func NewService(environment *state.Environment, memoryBytes int64) *Service {
 // Start makes the service answer requests.
 func (service *Service) Start(objects *object.Client, digests *digest.Server) {
 	service.objects, service.digests = objects, digests
-	service.searcher = service.newSearcher()
+	service.searcher, service.scheduleReader = service.newSearcher(), service.environment.NewReader()
 	for range service.environment.Settings.PartitionCount {
 		service.traceReaders = append(service.traceReaders, service.environment.NewReader())
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -20,13 +21,15 @@ func (service *Service) fetchReports(snapshot *state.Snapshot) (map[string]*stat
 
 // GetStatus returns the progress of the steps, and the state of the nodes at the coordinator's previous poll.
 // A caller that publishes Redundant must use GetConfirmedStatus.
-func (service *Service) GetStatus(context.Context) (api.Status, error) {
-	return service.buildStatus(false)
+func (service *Service) GetStatus(ctx context.Context) (api.Status, error) {
+	status, err := service.buildStatus(false)
+	return restrictStatus(ctx, status), err
 }
 
 // GetConfirmedStatus is GetStatus, except that Redundant also requires a reply of every node during this call.
-func (service *Service) GetConfirmedStatus(context.Context) (api.Status, error) {
-	return service.buildStatus(true)
+func (service *Service) GetConfirmedStatus(ctx context.Context) (api.Status, error) {
+	status, err := service.buildStatus(teams.GetReader(ctx) == nil) // A team does not see Redundant.
+	return restrictStatus(ctx, status), err
 }
 
 func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -89,7 +90,7 @@ func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.
 // The context of process has a cpulimit task. Decoding the blocks is not charged, but it is the smaller part of a lookup, and needs the same slot.
 func (service *Service) LoadTrace(ctx context.Context, hexID string, process func(context.Context, EncodedTrace) error) error {
 	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
-		return service.searcher.LoadTrace(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
+		return service.searcher.ForRequest(ctx).LoadTrace(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
 			ctx, finishTask := service.Limiter().StartTask(ctx)
 			defer finishTask()
 			trace, err := service.encodeTrace(ctx, snapshot, id, summary, spans)
@@ -110,6 +111,11 @@ func (service *Service) encodeTrace(
 	}
 	var trace api.Trace
 	cpulimit.Exclude(ctx, func() { trace, err = service.describeTrace(snapshot, id, summary, stored) })
+	reader := teams.GetReader(ctx)
+	isHidden := reader != nil && !traceblock.HasOwnSpan(spans)
+	if isHidden && trace.Status != api.TracePending {
+		return EncodedTrace{}, newHiddenTraceError(snapshot, id)
+	}
 	stall := service.findLookupStall(snapshot, summary.AsOf)
 	encoded := EncodedTrace{
 		Description: trace, Chunks: stored.chunks,
@@ -123,9 +129,12 @@ func (service *Service) encodeTrace(
 		unstoredCount = int(summary.SpanCount) - int(stored.evidence.AdmittedCount())
 	}
 	var pending []traceblock.StoredSpan
-	cpulimit.Exclude(ctx, func() { pending, err = service.readPendingSpans(snapshot, id, unstoredCount) })
+	cpulimit.Exclude(ctx, func() { pending, err = service.readPendingSpans(snapshot, id, unstoredCount, reader) })
 	if err != nil { // The status already says that spans may be missing.
 		service.environment.Logger.Debug("some pending spans are unreadable", "trace_id", id, "error", err)
+	}
+	if isHidden && !traceblock.HasOwnSpan(pending) {
+		return EncodedTrace{}, newHiddenTraceError(snapshot, id)
 	}
 	all, err := assembleTrace(tracestatus.NewEvidence(id, &summary), slices.Concat(spans, pending))
 	encoded.Description.PendingSpanCount, encoded.Chunks = all.spanCount-stored.spanCount, all.chunks
@@ -138,12 +147,16 @@ func (service *Service) describeTrace(snapshot *state.Snapshot, id otlp.TraceID,
 	trace := service.searcher.StatusChecker().DescribeTraces(snapshot, stored.evidence)[0]
 	if stored.spanCount == 0 && trace.Status != api.TracePending {
 		if snapshot.IsRestoring() {
-			return api.Trace{}, &api.Error{StatusCode: http.StatusServiceUnavailable, Message: fmt.Sprintf("trace %s is not stored: %s", id, restoreWarning)}
+			return api.Trace{}, newRestoringTraceError(id)
 		}
 		return api.Trace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s; spans acknowledged since %s are not visible yet, so retry if it is that recent",
 			id, explainAbsence(snapshot, service.environment.View.Get(), summary), time.Unix(summary.AsOf, 0).UTC().Format(time.RFC3339)))
 	}
 	return trace, nil
+}
+
+func newRestoringTraceError(id otlp.TraceID) error {
+	return &api.Error{StatusCode: http.StatusServiceUnavailable, Message: fmt.Sprintf("trace %s is not stored: %s", id, restoreWarning)}
 }
 
 func explainAbsence(snapshot *state.Snapshot, view *state.View, summary decide.Summary) string {

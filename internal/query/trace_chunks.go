@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -86,10 +88,16 @@ func (trace EncodedTrace) WriteJSON(writer io.Writer) error {
 // an api.Trace without spans. An OTLP receiver ignores unknown fields, so it reads that line as an empty request.
 func (service *Service) StreamSpans(ctx context.Context, hexID string, write func(json.RawMessage) error) error {
 	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
+		searcher := service.searcher.ForRequest(ctx)
+		if teams.GetReader(ctx) != nil {
+			if isVisible, err := searcher.HasVisibleSpan(snapshot, id, &summary); err != nil || !isVisible {
+				return cmp.Or(err, newHiddenTraceError(snapshot, id))
+			}
+		}
 		stored := storedTrace{evidence: tracestatus.NewEvidence(id, &summary)}
 		var decoded otlp.Span
 		var builder otlp.RequestBuilder
-		err := service.searcher.StreamSpans(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
+		err := searcher.StreamSpans(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
 			stored.spanCount += len(spans)
 			for index, span := range spans {
 				if err := stored.evidence.AddSpan(span, &decoded); err != nil {

@@ -58,7 +58,7 @@ func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.
 		usage.State = api.StatePartial
 	}
 	usage.Teams = sumUsageByTeam(usage.Rules)
-	return usage, nil
+	return restrictUsage(ctx, usage), nil
 }
 
 // measureRules measures the last window of each rule version that ends by end.
@@ -68,6 +68,7 @@ func (meter *UsageMeter) measureRules(ctx context.Context, snapshot *state.Snaps
 	if err != nil {
 		return nil, err
 	}
+	restrictVersions(ctx, versions)
 	teams, err := meter.readTeams(snapshot.Schedule.FindNewestNumber())
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // NoEnd is the End of a period that lasts until the next rule change.
@@ -36,6 +37,7 @@ type Timeline struct {
 	sets *sync.Map
 	// lastBase is the versionSet.base of the set that was read last.
 	lastBase *atomic.Pointer[[]rules.Version]
+	reader   *teams.Reader // See Restrict.
 }
 
 // RefreshTimeline returns a timeline that includes schedule. That is previous, which may be nil, if it already does.
@@ -153,7 +155,12 @@ func (timeline *Timeline) FindWindowStart(ctx context.Context, name string, time
 // ListSuspensions returns the rule's abandoned windows, followed by the times at which it is suspended, as ListPeriods
 // does. The periods' rules have no Query.
 func (timeline *Timeline) ListSuspensions(ctx context.Context, name string, start, end int64) ([]Period, error) {
-	findRule := func(set *setContents) *rules.Rule { return set.suspended[name] }
+	findRule := func(set *setContents) *rules.Rule {
+		if rule := set.suspended[name]; rule != nil && timeline.reader.ReadsResultsOf(rule.Ownership) {
+			return rule
+		}
+		return nil
+	}
 	periods, err := timeline.collectPeriods(ctx, name, start, end, findRule)
 	return append(timeline.listAbandonedPeriods(name), periods...), err
 }

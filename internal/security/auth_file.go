@@ -72,7 +72,7 @@ func (file authFile) buildIndex() (principalsByHash, error) {
 		case isNameUsed[entry.Name]:
 			return nil, fmt.Errorf("a token named %q already exists", entry.Name)
 		case len(entry.Scopes) == 0 || slices.ContainsFunc(entry.Scopes, func(scope Scope) bool { return !scope.isValid() }):
-			return nil, fmt.Errorf("token %q has the scopes %q, expected one or more of ingest, read, rules:TEAM and admin", entry.Name, entry.Scopes)
+			return nil, fmt.Errorf("token %q has the scopes %q, expected one or more of ingest, read, read:TEAM, rules:TEAM and admin", entry.Name, entry.Scopes)
 		case err != nil || len(hash) != sha256.Size:
 			return nil, fmt.Errorf("token %q: expected %d hexadecimal digits in sha256", entry.Name, 2*sha256.Size)
 		case principals[[sha256.Size]byte(hash)].Name != "":

@@ -19,7 +19,7 @@ const (
 	ScopeAdmin Scope = "admin"
 )
 
-const teamScopePrefix = "rules:"
+const rulesScopePrefix, readScopePrefix = "rules:", "read:"
 
 // The reasons to refuse a request.
 var (
@@ -30,14 +30,19 @@ var (
 )
 
 // FormatTeamScope returns the scope that allows changes to the rules of team.
-func FormatTeamScope(team string) Scope { return Scope(teamScopePrefix + team) }
+func FormatTeamScope(team string) Scope { return Scope(rulesScopePrefix + team) }
 
-func (scope Scope) isTeamScope() bool {
-	return strings.HasPrefix(string(scope), teamScopePrefix) && scope != teamScopePrefix
+// findTeam returns the team of a scope with prefix, or "".
+func (scope Scope) findTeam(prefix string) string {
+	if team, hasPrefix := strings.CutPrefix(string(scope), prefix); hasPrefix {
+		return team
+	}
+	return ""
 }
 
 func (scope Scope) isValid() bool {
-	return scope == ScopeIngest || scope == ScopeRead || scope == ScopeAdmin || scope.isTeamScope()
+	return scope == ScopeIngest || scope == ScopeRead || scope == ScopeAdmin ||
+		scope.findTeam(rulesScopePrefix) != "" || scope.findTeam(readScopePrefix) != ""
 }
 
 // Principal is the holder of a token. The zero value has no permission.
@@ -59,9 +64,19 @@ func (principal Principal) RequireScope(required Scope) error {
 	return fmt.Errorf("%w: token %q has the scopes %q, and the request needs %q", ErrPermissionDenied, principal.Name, principal.Scopes, required)
 }
 
-// HasTeamScope reports whether the principal has the rule scope of any team.
-func (principal Principal) HasTeamScope() bool {
-	return slices.ContainsFunc(principal.Scopes, Scope.isTeamScope)
+// ListRuleTeams returns the TEAM of each scope rules:TEAM.
+func (principal Principal) ListRuleTeams() []string { return principal.listTeams(rulesScopePrefix) }
+
+// ListReadTeams returns the TEAM of each scope read:TEAM.
+func (principal Principal) ListReadTeams() []string { return principal.listTeams(readScopePrefix) }
+
+func (principal Principal) listTeams(prefix string) (names []string) {
+	for _, scope := range principal.Scopes {
+		if team := scope.findTeam(prefix); team != "" {
+			names = append(names, team)
+		}
+	}
+	return names
 }
 
 type principalKey struct{}

@@ -45,6 +45,9 @@ type columnResult[Result any] struct {
 // AppendResults appends the result of Compute for each attribute of the cursor's span, in their order.
 func (mapping *AttributeMapping[Result]) AppendResults(results []Result, cursor *Cursor) []Result {
 	reader := cursor.reader
+	if cursor.IsMasked() {
+		return results
+	}
 	if reader == nil {
 		return mapping.appendUncached(results, cursor)
 	}

@@ -2,6 +2,7 @@ package traceblock
 
 import (
 	"bytes"
+	"cmp"
 	"sync"
 	"unsafe"
 
@@ -118,6 +119,5 @@ func (reader *blockReader) restoreSpan(list *spanList, row *decodedRow) (err err
 	span := StoredSpan{Envelope: reader.findEnvelope(row.headers), Reason: row.reason, WindowStart: row.windowStart, SampleRatio: row.sampleRatio}
 	start := list.reserveSpace()
 	list.encoded, err = reader.appendSpanMessage(list.encoded, row)
-	list.addSpan(span, start)
-	return err
+	return cmp.Or(err, list.addSpan(span, start))
 }

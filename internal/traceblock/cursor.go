@@ -26,6 +26,7 @@ type Cursor struct {
 	// headerNumbers holds the dictionary indexes of the parts of span.Envelope plus 1.
 	headerNumbers headerIndexes
 	encoded       []byte
+	masker        *spanMasker // Nil unless the projection has a reader.
 	err           error
 }
 
@@ -68,6 +69,13 @@ func (cursor *Cursor) GetIdentity() (id otlp.TraceID, startUnixNanos uint64) {
 
 // LoadSpan returns the span, which is valid until the cursor moves. Its fields outside the projection are arbitrary.
 func (cursor *Cursor) LoadSpan() *otlp.Span {
+	if span := cursor.loadUnmaskedSpan(); !cursor.IsMasked() {
+		return span
+	}
+	return cursor.masker.maskSpan(&cursor.span, cursor.findMaskedEnvelope())
+}
+
+func (cursor *Cursor) loadUnmaskedSpan() *otlp.Span {
 	if !cursor.isLoaded {
 		cursor.isLoaded = true
 		cursor.loadEnvelope()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // A batch of VisitTrace ends with the span that takes it to batchBytes, not counting its first envelope.
@@ -56,6 +57,8 @@ type TraceFinder struct {
 	// Cache may be nil. BlockName identifies Block in it.
 	Cache     *PageCache
 	BlockName string
+	// Reader, unless nil, gets the spans that it does not own masked.
+	Reader *teams.Reader
 
 	reader *blockReader
 	// openPageNumber is the page index of the open row group plus 1, or 0.
@@ -75,12 +78,14 @@ func (finder *TraceFinder) VisitTrace(id otlp.TraceID, visit func([]StoredSpan) 
 	if !MayContainTrace(finder.Block, id) {
 		return nil
 	}
-	batch := spanBatcher{visit: visit}
+	batch := spanBatcher{spanList: spanList{masker: newSpanMasker(finder.Reader)}, visit: visit}
 	if isLegacyBlock(finder.Block) {
 		key := appendTraceKey(nil, id)
 		reader, rows := legacyReader{block: finder.Block}, finder.Block.Scan(key, append(key, 0))
 		err = reader.visitSpans(rows, func(span *otlp.Span, reason Reason, windowStart int64) error {
-			batch.addLegacySpan(span, reason, windowStart)
+			if err := batch.addLegacySpan(span, reason, windowStart); err != nil {
+				return err
+			}
 			return batch.flushIfFull()
 		})
 	} else {
@@ -172,6 +177,6 @@ func (batch *spanBatcher) flushIfFull() error {
 	if batch.byteCount-MeasureEnvelope(spans[0].Envelope) < batchBytes {
 		return nil
 	}
-	batch.spanList = spanList{}
+	batch.spanList = spanList{masker: batch.masker}
 	return batch.visit(spans)
 }

@@ -19,6 +19,7 @@ type Mapping[Result any] struct {
 
 	dictionaryResults [dictionaryCount][]cachedResult[Result]
 	absentResult      cachedResult[Result]
+	maskedResults     []cachedResult[Result]
 	// The other fields describe the row group with groupNumber.
 	groupNumber   int
 	groupResults  []cachedResult[Result]
@@ -62,6 +63,9 @@ func (mapping *Mapping[Result]) findResult(cursor *Cursor) *cachedResult[Result]
 	reader, row := cursor.reader, cursor.row
 	if reader == nil {
 		return nil
+	}
+	if part := mapping.Field.Part; cursor.masker != nil && part != PartName && part != PartKindAndStatusCode && cursor.IsMasked() {
+		return mapping.findMaskedResult(cursor)
 	}
 	if mapping.groupNumber != cursor.groupNumber {
 		mapping.beginGroup(cursor)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // Part is a part of a span that a scan can read without the others.
@@ -46,8 +47,9 @@ type Field struct {
 
 // Projection selects the fields that a scan decodes. The zero value has only those that every scan reads.
 type Projection struct {
-	parts [partCount]bool
-	keys  map[string]bool
+	parts  [partCount]bool
+	keys   map[string]bool
+	reader *teams.Reader // See SetReader.
 }
 
 var fullProjection = &Projection{parts: [partCount]bool(slices.Repeat([]bool{true}, int(partCount)))}

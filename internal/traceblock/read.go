@@ -17,6 +17,8 @@ type StoredSpan struct {
 	// SampleRatio is the ratio with which the trace was sampled. With ReasonMissingCollector, it is that of an open
 	// decision to sample it, or 0. It is 0 with other reasons, and in the spans that releases up to 0.4.0 have stored.
 	SampleRatio float32
+	// IsMasked says that the span is another team's, and has only its visible fields.
+	IsMasked bool
 }
 
 // spanList collects restored spans.
@@ -24,7 +26,8 @@ type spanList struct {
 	spans []StoredSpan
 	// encoded backs the last spans. When it is nearly full it is replaced, so that growth does not copy earlier spans.
 	encoded   []byte
-	byteCount int // As Budget counts them.
+	byteCount int         // As Budget counts them.
+	masker    *spanMasker // May be nil.
 }
 
 // reserveSpace precedes an append of one span to list.encoded, and returns where the span starts.
@@ -37,19 +40,24 @@ func (list *spanList) reserveSpace() (start int) {
 }
 
 // addSpan adds span, whose encoding is list.encoded from start on.
-func (list *spanList) addSpan(span StoredSpan, start int) {
-	span.Encoded = slices.Clip(list.encoded[start:])
+func (list *spanList) addSpan(span StoredSpan, start int) (err error) {
+	if span.Encoded = slices.Clip(list.encoded[start:]); list.masker != nil {
+		if err = list.masker.maskStoredSpan(&span); span.IsMasked {
+			list.encoded = list.encoded[:start]
+		}
+	}
 	list.byteCount += len(span.Encoded)
 	if len(list.spans) == 0 || span.Envelope != list.spans[len(list.spans)-1].Envelope {
 		list.byteCount += MeasureEnvelope(span.Envelope)
 	}
 	list.spans = append(list.spans, span)
+	return err
 }
 
-func (list *spanList) addLegacySpan(span *otlp.Span, reason Reason, windowStart int64) {
+func (list *spanList) addLegacySpan(span *otlp.Span, reason Reason, windowStart int64) error {
 	start := list.reserveSpace()
 	list.encoded = append(list.encoded, span.Encoded...)
-	list.addSpan(StoredSpan{Envelope: span.Envelope, Reason: reason, WindowStart: windowStart}, start)
+	return list.addSpan(StoredSpan{Envelope: span.Envelope, Reason: reason, WindowStart: windowStart}, start)
 }
 
 // ScanTraces calls visit once per trace, in trace ID order, and stops at its first error. The slice
@@ -58,9 +66,7 @@ func ScanTraces(block *sortedtable.Reader, visit func(otlp.TraceID, []StoredSpan
 	scan := traceScan{visit: visit}
 	if isLegacyBlock(block) {
 		err = scanLegacySpans(block, func(span *otlp.Span, reason Reason, windowStart int64) error {
-			err := scan.selectTrace(span.TraceID)
-			scan.addLegacySpan(span, reason, windowStart)
-			return err
+			return cmp.Or(scan.selectTrace(span.TraceID), scan.addLegacySpan(span, reason, windowStart))
 		})
 	} else {
 		reader := acquireBlockReader(block)

@@ -48,7 +48,7 @@ type groupScan struct {
 // ScanSpans calls visit for each admitted span that satisfies the condition and the time bounds, and for some others.
 // It stops at the first error of visit. Without options.GetTimeBounds the spans are in trace ID order.
 func (selection *Selection) ScanSpans(options ScanOptions, visit func(*Cursor) error) error {
-	cursor := &Cursor{span: otlp.Span{Envelope: new(otlp.Envelope)}}
+	cursor := &Cursor{span: otlp.Span{Envelope: new(otlp.Envelope)}, masker: newSpanMasker(options.Projection.reader)}
 	switch {
 	case selection.IsEmpty(), selection.hasIndex && options.GetTimeBounds != nil && !selection.header.mayOverlap(options.GetTimeBounds()):
 		return nil

@@ -45,6 +45,7 @@ type openGroup struct {
 func NewTraceReader(block *sortedtable.Reader, projection *Projection, runParallel sortedtable.ParallelRunner) *TraceReader {
 	traces := &TraceReader{block: block, preloaded: block, runParallel: runParallel, projection: projection}
 	traces.reader.dictionaries.block, traces.cursor.span.Envelope = block, new(otlp.Envelope)
+	traces.cursor.masker = newSpanMasker(projection.reader)
 	if runParallel == nil {
 		traces.reader.dictionaries.singlePageReadCount = maxSinglePageReadCount
 	}

@@ -68,9 +68,7 @@ func TestPreviewJoinsStoredTraces(t *testing.T) {
 		const content = `groups: [{name: a, rules: [{record: all, expr: '{} | rate()'},` +
 			`{record: calls, expr: '{ parent.resource.service.name = "service-0" && root.span.customer = 0 && trace:spanCount = 2 && name != "" } | rate()'},` +
 			`{keep: errors, expr: '{ status = error }'}]}]`
-		searcher, err := cluster.getQueryService().GetSearcher()
-		cluster.failures = append(cluster.failures, err)
-		preview, err := searcher.PreviewRules(context.Background(), api.PreviewRequest{Files: []api.RuleFile{{Content: content}}})
+		preview, err := cluster.getQueryService().PreviewRules(context.Background(), api.PreviewRequest{Files: []api.RuleFile{{Content: content}}})
 		var actual []uint64
 		for _, rule := range preview.Rules {
 			actual = append(actual, rule.Matches.Observed)

@@ -300,9 +300,7 @@ func TestRawUsageAndPreviewOfPolicies(t *testing.T) {
 			t.Errorf("the raw usage is %v, expected the sample rule, and %d spans of the keep rule", usage, 4*traceCount)
 		}
 		cluster.sleep(time.Minute)
-		searcher, err := cluster.getQueryService().GetSearcher()
-		cluster.failures = append(cluster.failures, err)
-		preview, err := searcher.PreviewRules(context.Background(), api.PreviewRequest{Files: []api.RuleFile{{Content: `groups: [{name: a, rules: [
+		preview, err := cluster.getQueryService().PreviewRules(context.Background(), api.PreviewRequest{Files: []api.RuleFile{{Content: `groups: [{name: a, rules: [
 			{sample: lower, ratio: 0.5, expr: '{ span.customer = 11 }'}, {sample: raise, ratio: 0.75, expr: '{ span.customer = 35 }'},
 			{keep: four, expr: '{ trace:spanCount >= 4 }'}, {keep: five, expr: '{ trace:spanCount >= 5 }'}]}]`}}})
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -34,6 +35,7 @@ type blockScan struct {
 	checkDeadline func() error
 	// projection must have the fields that the visitor reads. visitMatches adds those of the filter.
 	projection traceblock.Projection
+	reader     *teams.Reader // See setReader.
 	// selection, unless nil, holds the row groups for the filter of visitMatches.
 	selection *traceblock.Selection
 	// getTimeBounds is traceblock.ScanOptions.GetTimeBounds.
@@ -81,9 +83,16 @@ func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*trace
 			return compileTest(filter, scan.checkDeadline)
 		},
 	}
+	visibility := visibilityTest{scan: scan}
+	defer func() { visibility.loader.release() }()
 	err = scan.selection.ScanSpans(options, func(cursor *traceblock.Cursor) error {
 		if !scan.times.selectsSpan(cursor) || !isMatch(cursor) {
 			return nil
+		}
+		if scan.reader != nil {
+			if isVisible, err := visibility.isVisible(cursor); err != nil || !isVisible {
+				return err
+			}
 		}
 		return visit(cursor)
 	})
@@ -99,9 +108,13 @@ func (scan *blockScan) recordTruncation(err error) error {
 }
 
 // visitHeaders calls visit for each resource, or each scope, that satisfies filter. It ignores the time range.
+// It cannot tell which traces a reader sees, so it fails with one.
 func (scan *blockScan) visitHeaders(
 	part traceblock.Part, filter traceql.Expression, visit func(*otlp.Span) error,
 ) error {
+	if scan.reader != nil {
+		return errors.New("a scan with a reader cannot visit resources or scopes without their spans")
+	}
 	evaluator, uncheckedBytes := compileFilter(filter), 0
 	evaluator.SetDeadlineCheck(scan.checkDeadline)
 	return traceblock.ScanHeaders(scan.table, part, func(span *otlp.Span) (err error) {
@@ -118,7 +131,7 @@ func (scan *blockScan) visitHeaders(
 
 // hasMatchingHeaders reports false if the block's resources or scopes show that no span satisfies filter.
 func (scan *blockScan) hasMatchingHeaders(filter traceql.Expression) (bool, error) {
-	if scan.selection.CountGroups() < minHeaderScanGroupCount {
+	if scan.selection.CountGroups() < minHeaderScanGroupCount || scan.reader != nil {
 		return true, nil
 	}
 	for _, condition := range splitByField(filter, traceql.OperatorAnd) {

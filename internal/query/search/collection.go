@@ -35,7 +35,7 @@ func (current *operation) collectTraces(query TraceQuery) (TraceResult, error) {
 			return TraceResult{}, err
 		}
 	}
-	if result.Coverage = current.coverage; query.relatedSeconds != 0 && needsMore() {
+	if result.Coverage = current.reportCoverage(); query.relatedSeconds != 0 && needsMore() {
 		if err := collection.addLongTraces(); err != nil {
 			return TraceResult{}, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/query/spanset"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // ParseSearch parses a TraceQL search. Empty text matches every span.
@@ -26,6 +27,8 @@ type compiledSearch struct {
 	search *traceql.Search
 	// relatedSeconds is that of scanRequest. It is 0 if a span matches by itself.
 	relatedSeconds int64
+	// condition is that of a span that matches by itself.
+	condition traceblock.Condition
 	// plan is nil if, in addition, labelFields are those of the span itself.
 	plan           *spanset.Plan
 	filterPrograms []*match.Program // For Plan.OwnConditions.
@@ -51,7 +54,7 @@ func compileSearch(search *traceql.Search) *compiledSearch {
 	selected = slices.DeleteFunc(selected, isInEverySummary)
 	spanCondition, isExact := spanset.FindSpanCondition(search.Pipeline)
 	compiled := &compiledSearch{
-		search: search, selectedCount: len(selected),
+		search: search, condition: planCondition(spanCondition), selectedCount: len(selected),
 		labelFields: append(selected, slices.DeleteFunc(filtered, isInEverySummary)...),
 	}
 	if !isExact {

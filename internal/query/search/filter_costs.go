@@ -103,13 +103,14 @@ func (scanner *costScanner) scanBlock(scan *blockScan) error {
 }
 
 func estimateCost(scan *blockScan, condition traceql.Expression) (float64, error) {
-	selection, err := traceblock.SelectGroups(scan.table, new(planCondition(condition)), 0, scan.runParallel)
+	selection, err := traceblock.SelectGroups(scan.table, new(restrictCondition(scan.reader, planCondition(condition), true)), 0, scan.runParallel)
 	if err != nil || selection.IsEmpty() {
 		return 0, err
 	}
 	groupCount := selection.CountGroups()
 	selection.ThinGroups(0, groupCount/sampledGroupCount+1)
 	sample := blockScan{table: scan.table, times: allTimes, checkDeadline: scan.checkDeadline, selection: selection}
+	sample.setReader(scan.reader)
 	var lastID otlp.TraceID
 	traceCount := 0.0
 	err = sample.visitMatches(condition, func(cursor *traceblock.Cursor) error {

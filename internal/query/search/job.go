@@ -5,6 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -22,6 +23,9 @@ type jobScope struct {
 	// The worker starts no block after Slice, other than the first. Timeout includes the waits for slots.
 	Slice   time.Duration `json:"slice"`
 	Timeout time.Duration `json:"timeout"`
+	// Reader, unless nil, restricts the scan. IsSampled is that of restrictCondition.
+	Reader    *teams.Reader `json:"reader,omitempty"`
+	IsSampled bool          `json:"sampled,omitempty"`
 }
 
 type jobBlock struct {

@@ -108,7 +108,7 @@ func (searcher *Searcher) searchBlocks(
 	err := platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
 		table, err := searcher.openTable(blocks[index], blocks[index].SelectWhole())
 		if err == nil {
-			finder := traceblock.TraceFinder{Block: table, Cache: searcher.pages, BlockName: blocks[index].Name}
+			finder := traceblock.TraceFinder{Block: table, Cache: searcher.pages, BlockName: blocks[index].Name, Reader: searcher.reader}
 			found[index], err = budget.FindTrace(finder, id)
 		}
 		return err

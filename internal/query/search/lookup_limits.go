@@ -74,6 +74,15 @@ func (searcher *Searcher) LoadTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 		if err := loadInClass(class); !errors.Is(err, traceblock.ErrBudgetExceeded) {
 			return err
 		}
+		if searcher.reader == nil {
+			continue
+		}
+		// No limit may show that a trace of other teams exists.
+		if isVisible, err := searcher.HasVisibleSpan(snapshot, id, summary); err != nil {
+			return err
+		} else if !isVisible {
+			return process(nil)
+		}
 	}
 	return &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
 		"trace %s exceeds the limit of %d stored spans or %d MiB; read it with `spanfold trace --stream` or GET /spanfold/v1/traces/%[1]s/spans",
@@ -102,7 +111,9 @@ func (searcher *Searcher) streamFoundSpans(
 	for _, block := range slices.SortedStableFunc(slices.Values(failure.blocks), compareBlocks) {
 		table, err := searcher.openTable(block, block.SelectWhole())
 		if err == nil {
-			err = traceblock.VisitTrace(table, id, visit)
+			finder := traceblock.TraceFinder{Block: table, Reader: searcher.reader}
+			err = finder.VisitTrace(id, visit)
+			finder.Release()
 		}
 		if err != nil {
 			return err

@@ -74,7 +74,7 @@ func (searcher *Searcher) QueryMetrics(ctx context.Context, text string, grid tr
 				return MetricsResult{}, err
 			}
 		}
-		run.Series, run.Coverage = tracemetrics.Evaluate(expression, results, run.Grid), current.coverage
+		run.Series, run.Coverage = tracemetrics.Evaluate(expression, results, run.Grid), current.reportCoverage()
 		run.IsExact = run.IsExact && len(run.Omissions) == 0
 		return run.MetricsResult, nil
 	})
@@ -174,11 +174,13 @@ func (run *metricsRun) aggregateSpans(aggregation *traceql.Aggregation) ([]trace
 		addResult: func(encoded []byte) { decodeErr = cmp.Or(decodeErr, tally.AddEncoded(encoded, run.Grid)) },
 		isDone:    func() bool { return tally.IsOverflowed || decodeErr != nil },
 	}
-	if compiled := compileAggregation(aggregation); compiled.plan != nil {
+	compiled := compileAggregation(aggregation)
+	if compiled.plan != nil {
 		request.relatedSeconds = relatedSeconds
 	} else if (!parameters.MayBeExact || parameters.Stride > 1) && !compiled.selectsRoots {
 		request.relatedSeconds = partSeconds
 	}
+	request.relatedSeconds, request.isSampled = run.findRelatedSeconds(request.relatedSeconds, planCondition(compiled.spanCondition)), parameters.Stride > 1
 	unfinished, err := scanBlocks(run.operation, request, run.blocks)
 	coveredStart := run.times.Start
 	if isLimitError(err) {

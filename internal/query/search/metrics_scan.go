@@ -191,6 +191,9 @@ func (counter *spanCounter) weighSpan(cursor *traceblock.Cursor) float64 {
 // countSpan describes the cursor's span in counter.span, and calls addSpan.
 func (counter *spanCounter) countSpan(cursor *traceblock.Cursor, addSpan func(*traceblock.Cursor)) error {
 	span := &counter.span
+	if counter.scan.reader.SelectsOwnSpans() && cursor.IsMasked() {
+		return nil
+	}
 	if span.Weight = counter.weighSpan(cursor) * counter.stride; span.Weight == 0 {
 		return nil
 	}

@@ -3,7 +3,6 @@ package search
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -283,8 +282,5 @@ func hasSpanBeyondGap(table *sortedtable.Reader, candidate traceMatch, times Tim
 		}
 		return nil
 	})
-	if errors.Is(err, errLimitReached) {
-		return true, nil
-	}
-	return false, err
+	return hasReachedLimit(err)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 // PreviewRules estimates what the rules of request would have matched in the newest settled windows.
-func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewRequest) (api.Preview, error) {
+func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewRequest, teamSet *teams.Set) (api.Preview, error) {
 	settings, rangeSeconds := searcher.environment.Settings, cmp.Or(request.RangeSeconds, defaultPreviewSeconds)
 	if rangeSeconds < 0 || rangeSeconds > maxPreviewSeconds {
 		return api.Preview{}, api.NewBadRequestError(fmt.Errorf("range_seconds is %d, expected 1 to %d", rangeSeconds, maxPreviewSeconds))
@@ -32,6 +33,10 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 	ruleList, err := rules.Parse(request.Files, settings.WindowSeconds())
 	if err != nil {
 		return api.Preview{}, api.NewBadRequestError(err)
+	}
+	ruleList = rules.BindTeams(ruleList, teamSet)
+	if err := checkPreviewRules(teams.GetReader(ctx), ruleList); err != nil {
+		return api.Preview{}, err
 	}
 	return runOperation(ctx, searcher, func(current *operation) (api.Preview, error) {
 		// Windows before the cluster's creation would lower every rate.
@@ -61,6 +66,7 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 			return api.Preview{}, err
 		}
 		preview := api.Preview{IsEstimate: true, Start: times.Start, End: times.End, SampleRatio: change.Values.SampleRatio, PartitionShare: partitionShare}
+		preview.WindowSeconds = settings.WindowSeconds()
 		if tally.fillPreview(&preview, ruleList); preview.Spans.Observed == 0 {
 			return api.Preview{}, api.NewNotFoundError(fmt.Errorf(
 				"no sampled or kept trace is stored for the last %d s of stored windows; a window is stored about 45 s after its end", rangeSeconds))

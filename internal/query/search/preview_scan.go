@@ -152,6 +152,9 @@ func compilePreviewRules(encoded []byte, windowSeconds int64) (*compiledRules, e
 	compiled := &compiledRules{encoded: encoded, program: match.Compile(others), joins: neighborhood.Compile(joins), indexes: map[rules.Version]int{}}
 	for index, rule := range ruleList {
 		compiled.indexes[rule.Version], compiled.hasKeepRule = index, compiled.hasKeepRule || rule.Keep
+		if rule.Ownership != nil {
+			compiled.fields = append(compiled.fields, traceql.Field{Scope: traceql.ScopeResource})
+		}
 		for _, field := range rule.Query.ListFields() {
 			if field.IsJoined() {
 				compiled.fields = append(compiled.fields, traceql.Field{Scope: traceql.ScopeSpan, Intrinsic: traceql.IntrinsicParentID})
@@ -256,6 +259,12 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 			evaluator: evaluation.newEvaluator(compiled.joins.Program), windowSeconds: scanner.windowSeconds, weights: map[uint64]float64{},
 		}
 	}
+	// A team's rules select and mask spans as they do in the pipeline, for which they need the original resources.
+	reader := scan.reader
+	isOwnSpan := traceblock.Predicate{Field: traceblock.Field{Part: traceblock.PartResource}, Compute: func(span *otlp.Span) bool {
+		return reader.Owns(span.Envelope.Resource)
+	}}
+	scan.setReader(nil)
 	scan.addFields(compiled.fields)
 	err = scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
 		if tally.ExceedsLabelBytes {
@@ -271,7 +280,9 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 				tally.addSampledSpans(observed.traceHash, sampledTrace{1, observed.weight})
 			}
 		}
-		tally.Spans.addSpan(observed)
+		if reader == nil || isOwnSpan.Evaluate(cursor) {
+			tally.Spans.addSpan(observed)
+		}
 		if evaluation.addMatches(evaluator, span, observed); join == nil {
 			return nil
 		}

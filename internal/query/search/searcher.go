@@ -16,6 +16,7 @@ import (
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -47,6 +48,7 @@ type Searcher struct {
 	slots, largeTraceSlots *semaphore
 	bucket                 *bucketAccess
 	statuses               *tracestatus.Checker
+	reader                 *teams.Reader // See ForRequest.
 }
 
 // NewSearcher returns a searcher. readSnapshot must return all live records.
@@ -92,7 +94,7 @@ type operation struct {
 }
 
 func (searcher *Searcher) newOperation(ctx context.Context, startTime time.Duration, slots *semaphore) *operation {
-	current, cache := &operation{Searcher: *searcher, ctx: ctx, startTime: startTime}, searcher.objects.NewReadCache()
+	current, cache := &operation{Searcher: *searcher.ForRequest(ctx), ctx: ctx, startTime: startTime}, searcher.objects.NewReadCache()
 	current.readObjects = (&catalogCache{scheduler: searcher.environment.Scheduler, read: searcher.readObjects}).readObjects
 	current.heldSlots.Store(slots)
 	current.readsBucket.Store(slots == searcher.bucket.slots)
@@ -153,6 +155,9 @@ func (current *operation) checkLimits() error {
 	if cause := current.callTimeout.Load(); cause != nil && current.coverage.ScannedBytes <= maxBytes {
 		return fmt.Errorf("the scan reached its limit of %s while a node did not answer; retry later: %w",
 			requestTimeout, *cause)
+	}
+	if current.reader != nil { // Its scans count no bytes.
+		return newLimitError(fmt.Errorf("the scan reached its limit of %s; shorten the time range", requestTimeout))
 	}
 	return &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
 		"the scan reached its limit of %s or %d GiB after %d of %d blocks; shorten the time range",

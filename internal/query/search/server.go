@@ -64,6 +64,7 @@ func handleJobs[Parameters, Result any](
 		restoreNames(request.Blocks)
 		restoreNames(request.RelatedBlocks)
 		run := jobRun{server: worker, jobScope: request.jobScope, scanner: scanner, startTime: worker.environment.Scheduler.Uptime()}
+		run.condition = restrictCondition(request.Reader, *scanner.getCondition(), request.IsSampled)
 		run.scanBlocks()
 		return jobResponse[Result]{jobProgress: run.progress, Result: scanner.getResult()}, nil
 	})
@@ -74,6 +75,7 @@ type jobRun struct {
 	*server
 	jobScope
 	scanner   blockScanner
+	condition traceblock.Condition // That of scanner, for the job's reader.
 	startTime time.Duration
 
 	mutex    sync.Mutex
@@ -117,7 +119,7 @@ func (run *jobRun) advanceBlock(request context.Context, index int) {
 		run.progress.HasBucketTimeout = run.progress.HasBucketTimeout || errors.Is(err, object.ErrBucketTimeout)
 	}
 	run.progress.Outcomes[index] = outcome
-	if pass.scan.selection != nil {
+	if pass.scan.selection != nil && run.Reader == nil { // The bytes depend on hidden values.
 		run.progress.ReadBytes += pass.scan.selection.GetReadBytes() + pass.scan.traceReadBytes
 	}
 }
@@ -251,7 +253,8 @@ func (pass *blockPass) readIndex() error {
 	if err != nil {
 		return err
 	}
-	condition := pass.scanner.getCondition()
+	condition := &pass.condition
+	pass.scan.setReader(pass.Reader)
 	pass.scan.table, pass.scan.times, pass.scan.isWithinTimes = table, pass.Times, pass.block.IsWithinTimes
 	pass.scan.runParallel, pass.scan.openRelated = runParallel, pass.openRelated
 	excluded, err := traceblock.ExcludeBlocks(table, condition, runParallel)

@@ -30,12 +30,16 @@ func newTagScanner(query TagQuery, _ TimeRange) (jobScanner[[]Tag], error) {
 	if err != nil {
 		return nil, err
 	}
-	scanner := &tagScanner{query: query, filter: filter, condition: planCondition(filter), tags: map[Tag]bool{}}
+	return &tagScanner{query: query, filter: filter, condition: planTagCondition(query, filter), tags: map[Tag]bool{}}, nil
+}
+
+// planTagCondition takes the parsed query.Filter.
+func planTagCondition(query TagQuery, filter traceql.Expression) traceblock.Condition {
 	if field := query.Field; field != nil && field.Intrinsic == traceql.IntrinsicNone {
 		presence := traceql.Binary{Operator: traceql.OperatorNotEqual, Left: *field, Right: traceql.Literal{Type: traceql.TypeNil}}
-		scanner.condition = combineConditions(traceblock.OperatorAnd, scanner.condition, planCondition(presence))
+		return combineConditions(traceblock.OperatorAnd, planCondition(filter), planCondition(presence))
 	}
-	return scanner, nil
+	return planCondition(filter)
 }
 
 func (scanner *tagScanner) getCondition() *traceblock.Condition { return &scanner.condition }
@@ -103,7 +107,8 @@ func (collector *tagCollector) addIndexedNames(scan *blockScan, query TagQuery) 
 func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (tags []Tag, err error) {
 	collector := &tagCollector{field: query.Field, isAdded: map[Tag]bool{}}
 	literal, isLiteral := filter.(traceql.Literal)
-	isUnfiltered := isLiteral && literal == trueLiteral
+	// The lists of names and the distinct values of a block are those of all teams.
+	isUnfiltered := isLiteral && literal == trueLiteral && scan.reader == nil
 	if isUnfiltered {
 		if isAnswered, err := collector.addIndexedNames(scan, query); isAnswered || err != nil {
 			return collector.tags, err
@@ -118,7 +123,7 @@ func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (ta
 	}
 	if query.Field != nil {
 		stored, isSingle := findSingleField(traceql.AppendFields([]traceql.Field{*query.Field}, filter))
-		if isSingle && isHeaderPart(stored.Part) {
+		if isSingle && isHeaderPart(stored.Part) && scan.reader == nil {
 			err = scan.visitHeaders(stored.Part, filter, func(span *otlp.Span) error {
 				sources[0].Compute(span)
 				return checkLimits()

@@ -56,7 +56,8 @@ func ParseField(text string) (traceql.Field, error) {
 
 // ListTags scans blocks, newest first, until it has more than query.Limit tags or tagScanDuration has passed.
 func (searcher *Searcher) ListTags(ctx context.Context, times TimeRange, query TagQuery) (TagResult, error) {
-	if _, err := ParseFilter(query.Filter); err != nil {
+	filter, err := ParseFilter(query.Filter)
+	if err != nil {
 		return TagResult{}, err
 	}
 	if field := query.Field; field != nil && field.IsJoined() {
@@ -64,7 +65,7 @@ func (searcher *Searcher) ListTags(ctx context.Context, times TimeRange, query T
 			return TagResult{}, nil
 		}
 		// The filter is about another span.
-		if query.Field, query.Filter = new(field.FindSource()), ""; field.IsOfRoot() {
+		if query.Field, query.Filter, filter = new(field.FindSource()), "", trueLiteral; field.IsOfRoot() {
 			query.Filter = "{" + traceql.RootCondition.String() + "}"
 		}
 	}
@@ -76,6 +77,7 @@ func (searcher *Searcher) ListTags(ctx context.Context, times TimeRange, query T
 		distinct, deadline := map[Tag]bool{}, current.measureElapsed()+tagScanDuration
 		_, err = scanBlocks(current, scanRequest[TagQuery, []Tag]{
 			method: transport.MethodListTags, times: times, maxSlice: tagScanDuration / 4, getParameters: func() TagQuery { return query },
+			relatedSeconds: current.findRelatedSeconds(0, planTagCondition(query, filter)),
 			addResult: func(found []Tag) {
 				for _, tag := range found {
 					distinct[tag] = true
@@ -85,6 +87,6 @@ func (searcher *Searcher) ListTags(ctx context.Context, times TimeRange, query T
 		}, blocks)
 		tags := slices.SortedFunc(maps.Keys(distinct), compareTags)
 		isTruncated := len(tags) > query.Limit || current.coverage.ScannedBlockCount < len(blocks)
-		return TagResult{Tags: tags[:min(len(tags), query.Limit)], Coverage: current.coverage, IsTruncated: isTruncated}, err
+		return TagResult{Tags: tags[:min(len(tags), query.Limit)], Coverage: current.reportCoverage(), IsTruncated: isTruncated}, err
 	})
 }

@@ -94,6 +94,7 @@ func newTraceLoader(scan *blockScan, plan *spanset.Plan) *traceLoader {
 	loader := &traceLoader{
 		Evaluator: spanset.NewEvaluator(plan, scan.checkDeadline), scan: scan, plan: plan, tests: newTestCache(scan.checkDeadline),
 	}
+	loader.projection.SetReader(scan.reader)
 	for _, field := range plan.Fields {
 		loader.projection.AddField(locateField(field))
 	}

@@ -148,7 +148,7 @@ func (current *operation) scanTraceBlocks(
 	getMinEnd := func() uint64 { return found.getMinEnd(query.Limit) }
 	return scanBlocks(current, scanRequest[traceParameters, traceMatches]{
 		method: transport.MethodSearchTraces, times: query.Times, getMinEnd: getMinEnd, isDone: shouldStop,
-		relatedSeconds: query.relatedSeconds,
+		relatedSeconds: current.findRelatedSeconds(query.relatedSeconds, query.condition),
 		getParameters: func() traceParameters {
 			return traceParameters{
 				Filter: query.Filter, Costs: query.costs, Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs,

@@ -1,62 +1,85 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
-// These http.ServeMux patterns are the access policy of a node's HTTP ports, except OTLP's.
-// A route that none of them matches needs the admin scope.
+// publicPatterns and accessPolicies, whose keys are http.ServeMux patterns, cover a node's HTTP ports, except OTLP's.
+// A route that none of them matches needs the admin scope. A team's token reaches only the routes that are listed one
+// by one, whose handlers must apply the teams.Reader of the request's context.
 var (
 	publicPatterns = []string{"GET /{$}", "GET /static/{name}", "GET /healthz", "GET /readyz"}
-	readPatterns   = []string{
-		"GET /spanfold/v1/results", "GET /spanfold/v1/windows", "GET /spanfold/v1/traces/{id}", "GET /spanfold/v1/status",
-		"GET /spanfold/v1/traces/{id}/spans", "GET /spanfold/v1/usage", "POST /spanfold/v1/rules/preview", "/prometheus/", "/tempo/", "GET /metrics",
-		"GET /spanfold/v1/upgrade", "GET /spanfold/v1/settings", "GET /spanfold/v1/pipeline",
+	accessPolicies = []struct {
+		policy   accessPolicy
+		patterns []string
+	}{
+		{requireScope(security.ScopeAdmin), []string{"/"}},
+		{requireScope(security.ScopeRead), []string{
+			"GET /spanfold/v1/windows", "GET /spanfold/v1/upgrade", "GET /spanfold/v1/settings", "GET /spanfold/v1/pipeline",
+			"/prometheus/", "/tempo/", "GET /metrics",
+		}},
+		{permitTeamRead, slices.Concat(
+			formatPatterns("GET /spanfold/v1/", "results", "traces/{id}", "traces/{id}/spans", "status", "usage"),
+			formatPatterns("GET /tempo/api/", "echo", "traces/{id}", "v2/traces/{id}", "search", "search/tags", "v2/search/tags",
+				"search/tag/{path...}", "v2/search/tag/{path...}"),
+			formatPatterns("GET /prometheus/api/v1/", promQLPaths...), formatPatterns("POST /prometheus/api/v1/", promQLPaths...),
+		)},
+		{permitMetrics, formatPatterns("GET /tempo/api/metrics/", "query", "query_range")},
+		{permitPreview, []string{"POST /spanfold/v1/rules/preview"}},
+		{permitRuleRead, []string{
+			"GET /spanfold/v1/rules", "GET /spanfold/v1/rules/{number}", "GET /spanfold/v1/rules/history", "POST /spanfold/v1/rules/diff",
+		}},
+		{permitRuleChange, []string{"POST /spanfold/v1/rules"}},
 	}
-	// rulePatterns need the read scope or the scope of any team. A handler that changes rules also calls authorizeRuleChange.
-	rulePatterns = []string{
-		"GET /spanfold/v1/rules", "GET /spanfold/v1/rules/{number}", "GET /spanfold/v1/rules/history",
-		"POST /spanfold/v1/rules/diff", "POST /spanfold/v1/rules",
+	promQLPaths = []string{
+		"query", "query_range", "format_query", "query_exemplars", "series", "labels", "label/{name}/values", "metadata",
+		"status/buildinfo", "rules", "alerts",
 	}
 )
 
-// RestrictAccess passes only the permitted requests to next, with their security.Principal in the context.
-func RestrictAccess(guard security.Guard, next http.Handler) http.Handler {
+func formatPatterns(prefix string, paths ...string) (patterns []string) {
+	for _, path := range paths {
+		patterns = append(patterns, prefix+path)
+	}
+	return patterns
+}
+
+// RestrictAccess passes only the permitted requests to next, with their security.Principal and teams.Reader in the
+// context. If readTeams is nil, no team is listed.
+func RestrictAccess(guard security.Guard, readTeams TeamSource, next http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	addPolicy := func(patterns []string, authorize func(security.Principal) error) {
-		for _, pattern := range patterns {
+	for _, pattern := range publicPatterns {
+		mux.Handle(pattern, next)
+	}
+	for _, entry := range accessPolicies {
+		for _, pattern := range entry.patterns {
 			mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 				// Another site's page cannot load a response as a script or an image.
 				writer.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 				writer.Header().Set("X-Content-Type-Options", "nosniff")
 				principal, err := guard.AuthenticateRequest(request)
+				var reader *teams.Reader
 				if err == nil {
-					err = authorize(principal)
+					reader, err = entry.policy(accessRequest{Request: request, Principal: principal, readTeams: readTeams})
+				}
+				if _, hasStatus := errors.AsType[*api.Error](err); err != nil && !hasStatus {
+					err = &api.Error{StatusCode: security.PrepareRefusal(writer.Header(), err), Message: err.Error()}
 				}
 				if err != nil {
-					writeError(writer, &api.Error{StatusCode: security.PrepareRefusal(writer.Header(), err), Message: err.Error()})
+					writeError(writer, err)
 					return
 				}
-				next.ServeHTTP(writer, request.WithContext(security.WithPrincipal(request.Context(), principal)))
+				next.ServeHTTP(writer, request.WithContext(teams.WithReader(security.WithPrincipal(request.Context(), principal), reader)))
 			})
 		}
 	}
-	for _, pattern := range publicPatterns {
-		mux.Handle(pattern, next)
-	}
-	requireRead := func(principal security.Principal) error { return principal.RequireScope(security.ScopeRead) }
-	addPolicy(readPatterns, requireRead)
-	addPolicy(rulePatterns, func(principal security.Principal) error {
-		if principal.HasTeamScope() {
-			return nil
-		}
-		return requireRead(principal)
-	})
-	addPolicy([]string{"/"}, func(principal security.Principal) error { return principal.RequireScope(security.ScopeAdmin) })
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 

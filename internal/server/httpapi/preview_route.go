@@ -13,10 +13,6 @@ func addPreviewRoute(mux *http.ServeMux, service *query.Service) {
 		if err != nil {
 			return nil, err
 		}
-		searcher, err := service.GetSearcher()
-		if err != nil {
-			return nil, err
-		}
-		return searcher.PreviewRules(request.Context(), body)
+		return service.PreviewRules(request.Context(), body)
 	}))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
@@ -38,6 +39,9 @@ func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
 	mux.Handle("POST /spanfold/v1/rules/diff", serveJSON(func(request *http.Request) (any, error) {
 		body, err := decodeBody[api.ApplyRequest](request)
 		if err != nil {
+			return nil, err
+		}
+		if err := restrictDiff(teams.GetReader(request.Context()), &body); err != nil {
 			return nil, err
 		}
 		return service.DiffRules(request.Context(), body)

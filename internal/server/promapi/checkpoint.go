@@ -64,7 +64,7 @@ func (loader *seriesLoader) loadCheckpoint(
 	target := min(firstWindowEnd-1, loader.SealedBoundary) / checkpointSeconds * checkpointSeconds
 	versions := slices.Sorted(maps.Keys(loader.family.metrics))
 	selectorText := fmt.Sprint(loader.family.metricName, loader.family.matchers, versions, loader.isPartial, resultsKey) +
-		fmt.Sprintf("%#v", loader.plan.summedBy)
+		fmt.Sprintf("%#v%q", loader.plan.summedBy, loader.teamNames)
 	key := checkpointKey{selector: selectorText, windowEnd: target}
 	found, windowEnd := loader.findCheckpoint(key, historyStart)
 	for _, total := range found.totals {

@@ -119,7 +119,7 @@ func setProgress(source *results, sealed, settled, now int64, losses ...*state.L
 func selectAllWindows(int64) bool { return true }
 
 func newTestHandler(source *results, limits Limits) http.Handler {
-	return newHandler(func() (*results, error) { return source, nil }, limits, nil, getWindow)
+	return newHandler(func(context.Context) (*results, error) { return source, nil }, limits, nil, getWindow)
 }
 
 func sendRequest(handler http.Handler, pathAndQuery string) *httptest.ResponseRecorder {

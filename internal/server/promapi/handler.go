@@ -16,6 +16,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 const (
@@ -30,7 +31,7 @@ type server struct {
 	limiter     *cpulimit.Limiter
 	engine      *promql.Engine
 	getWindow   func() time.Duration
-	openResults func() (*results, error)
+	openResults func(context.Context) (*results, error)
 	checkpoints checkpointCache
 	slots       *slotPool
 	exemptBytes *semaphore.Weighted // See maxExemptPercent.
@@ -54,11 +55,12 @@ type endpoint func(*request, context.Context) (response, error)
 // NewHandler returns the handler of all paths under PathPrefix.
 func NewHandler(service *query.Service, limits Limits) http.Handler {
 	source := query.NewResultSource(service)
-	return newHandler(func() (*results, error) { return openResults(source) }, limits, service.Limiter(), service.GetWindow)
+	open := func(ctx context.Context) (*results, error) { return openResults(source, teams.GetReader(ctx)) }
+	return newHandler(open, limits, service.Limiter(), service.GetWindow)
 }
 
 // newHandler takes the default step of a subquery from getWindow.
-func newHandler(openResults func() (*results, error), limits Limits, limiter *cpulimit.Limiter, getWindow func() time.Duration) http.Handler {
+func newHandler(openResults func(context.Context) (*results, error), limits Limits, limiter *cpulimit.Limiter, getWindow func() time.Duration) http.Handler {
 	api := &server{limits: limits, limiter: limiter, getWindow: getWindow, openResults: openResults, slots: newSlotPool(limits.MaxConcurrency)}
 	api.exemptBytes = semaphore.NewWeighted(limits.MemoryBytes / 100 * maxExemptPercent)
 	api.checkpoints.MaxBytes = maxCheckpointBytes
@@ -119,7 +121,7 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 	defer admitted.endRequest()
 	var source *results
 	err = admitted.acquireAfter(ctx, func() (err error) {
-		source, err = api.openResults()
+		source, err = api.openResults(ctx)
 		return wrapStorageError(err)
 	})
 	if source != nil {

@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -23,7 +24,7 @@ func (counter *clockCounter) Uptime() time.Duration {
 func TestEngineReachesACheckpointAtEachStepOfASubquery(t *testing.T) {
 	const stepCount = 10_000
 	source, counter := makeResults(t, 1, selectAllWindows, makePeriod(t, countFunction, 60, 0, 3600)), &clockCounter{}
-	handler := newHandler(func() (*results, error) { return source, nil }, defaultLimits, cpulimit.NewLimiter(counter, 4), getWindow)
+	handler := newHandler(func(context.Context) (*results, error) { return source, nil }, defaultLimits, cpulimit.NewLimiter(counter, 4), getWindow)
 	checkResponse(t, handler, formatRangeQuery("count_over_time(vector(time())[10s:1ms])", 60, 60), http.StatusOK, `"10000"`)
 	if actual := counter.readCount.Load(); actual < stepCount {
 		t.Errorf("the query reached %d checkpoints, expected at least %d", actual, stepCount)

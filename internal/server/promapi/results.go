@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // results is what one request reads. All of it is from one revision, so a window that seals during
@@ -16,6 +17,8 @@ type results struct {
 	*query.Coverage
 	ruleNames []string
 	versions  map[string][]*rules.Rule
+	// teamNames are those to whose rule versions the request is restricted, or nil.
+	teamNames []string
 	// tracesRetainedFrom is the time before which a stored span may have expired with the first spans of its trace.
 	tracesRetainedFrom int64
 
@@ -26,15 +29,17 @@ type results struct {
 	release            func()
 }
 
-func openResults(source *query.ResultSource) (*results, error) {
+func openResults(source *query.ResultSource, reader *teams.Reader) (*results, error) {
 	snapshot, err := source.OpenSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	retentionSeconds := state.ToSeconds(snapshot.FindRetention().TraceRetention)
 	retainedFrom := snapshot.Coordinator.ClusterTime - retentionSeconds + retentionSeconds/state.RetentionDivisor
+	snapshot.Timeline = snapshot.Timeline.Restrict(reader)
 	return &results{
 		Coverage: snapshot.Coverage, ruleNames: snapshot.Timeline.Names, versions: snapshot.Timeline.Versions,
+		teamNames:          reader.ListTeams(),
 		tracesRetainedFrom: max(retainedFrom, snapshot.FindTraceExpiry().WindowsBefore),
 		listPeriods:        snapshot.Timeline.ListPeriods, listSuspensions: snapshot.Timeline.ListSuspensions,
 		listVersionPeriods: snapshot.Timeline.ListVersionPeriods,

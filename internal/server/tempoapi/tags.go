@@ -59,7 +59,11 @@ func respondWithTags[List any](searcher traceSource, request *http.Request, quer
 		}
 	}
 	if result.IsTruncated {
-		warnings = append(warnings, fmt.Sprintf("the list is partial: limit=%d, %d of %d blocks scanned", limit, result.Coverage.ScannedBlockCount, result.Coverage.BlockCount))
+		warning := fmt.Sprintf("the list is partial: limit=%d", limit)
+		if coverage := result.Coverage; coverage.BlockCount > 0 { // A team's token gets no coverage.
+			warning += fmt.Sprintf(", %d of %d blocks scanned", coverage.ScannedBlockCount, coverage.BlockCount)
+		}
+		warnings = append(warnings, warning)
 	}
 	return newJSONResponse(map[string]any{key: formatTags(result.Tags), "metrics": formatMetrics(result.Coverage)}, joinWarnings(warnings...))
 }

@@ -15,6 +15,8 @@ interface ClusterNode {
 }
 
 interface ClusterStatus {
+  /** Present if the token reads only those teams. */
+  teams?: string[];
   coordinator: string;
   cluster_time: number;
   window_seconds: number;

@@ -7,6 +7,11 @@ const TOKEN_KEY = "spanfold.token";
 const STATUS_TIMEOUT_SECONDS = 10;
 const QUERY_TIMEOUT_SECONDS = 60;
 
+const CLUSTER_PATHS = ["pipeline", "windows"];
+
+/** A team's token has requested one of CLUSTER_PATHS. */
+export class TeamScopeError extends Error {}
+
 /** @type {Promise<void> | undefined} Concurrent requests share one prompt. */
 let pendingPrompt;
 
@@ -70,6 +75,9 @@ async function fetchText(path, signal, parameters) {
     const timeoutSeconds = ["status", "pipeline"].includes(path) ? STATUS_TIMEOUT_SECONDS : QUERY_TIMEOUT_SECONDS;
     const { response, body } = await fetchWithTimeout(url, signal, token, timeoutSeconds);
     if (response.ok) return { body, headers: response.headers };
+    if (response.status === 403 && CLUSTER_PATHS.includes(path) && (await fetchStatus(signal)).teams) {
+      throw new TeamScopeError("This view describes the whole cluster, and this token reads only its teams.");
+    }
     // Status 403 means that the token lacks the read scope.
     const needsToken = response.status === 401 || (response.status === 403 && token !== null);
     if (!needsToken) {
@@ -131,8 +139,12 @@ export const fetchPipeline = (signal) => fetchDocument("pipeline", signal);
 /** @type {(signal: AbortSignal, parameters: Record<string, string>) => Promise<{number: number, changes: RuleChange[]}[]>} */
 export const fetchRuleHistory = (signal, parameters) => fetchLines("rules/history", signal, parameters);
 
-/** @type {(signal: AbortSignal) => Promise<ClusterStatus>} */
-export const fetchStatus = (signal) => fetchDocument("status", signal);
+/** For a team's token, it also hides the elements of the class cluster-only. @param {AbortSignal} signal @returns {Promise<ClusterStatus>} */
+export async function fetchStatus(signal) {
+  const status = await fetchDocument("status", signal);
+  document.body.classList.toggle("team-token", Boolean(status.teams));
+  return status;
+}
 
 /** @type {(signal: AbortSignal, start: number) => Promise<ClusterWindow[]>} */
 export const fetchWindows = (signal, start) => fetchLines("windows", signal, { start: String(start) });

@@ -91,3 +91,9 @@ export function createParameterLinks(view, parameters, name, selectedValue, opti
     return createElement("a", { href, "data-key": `${name}=${value}`, "aria-current": String(value === selectedValue) }, label);
   }));
 }
+
+/** Returns `element`, which a team's token does not see. @param {HTMLElement} element */
+export function markClusterOnly(element) {
+  element.classList.add("cluster-only");
+  return element;
+}

@@ -11,8 +11,8 @@ const RANGE_SECONDS = 135;
 // The next query waits in proportion to the bytes that the last one read, so a large cluster gets few.
 const SCAN_BYTES_PER_SECOND = 1 << 20;
 const MAX_REFRESH_DELAY_SECONDS = 120;
-// After a failed query, the delay is this multiple of its duration.
-const FAILURE_BACKOFF_FACTOR = 10;
+// After a failed query, and with a team's token, which gets no byte count, the delay is this multiple of its duration.
+const BACKOFF_FACTOR = 10;
 
 /**
  * The last query's outcome. It outlives the view, so returning to the overview causes no further scan.
@@ -26,8 +26,8 @@ async function queryErrorCounts(signal, start, end) {
   if (latest && startTime < latest.expiryTime) return latest;
   const result = await fetchTraceMetrics(signal, { q: QUERY, start: String(start), end: String(end) })
     .then(({ document }) => document, (/** @type {Error} */ error) => error);
-  const delaySeconds = result instanceof Error
-    ? (FAILURE_BACKOFF_FACTOR * (Date.now() - startTime)) / 1000
+  const delaySeconds = result instanceof Error || result.metrics.inspectedBytes === "0"
+    ? (BACKOFF_FACTOR * (Date.now() - startTime)) / 1000
     : Number(result.metrics.inspectedBytes) / SCAN_BYTES_PER_SECOND;
   const outcome = { start, end, result, expiryTime: Date.now() + 1000 * Math.min(delaySeconds, MAX_REFRESH_DELAY_SECONDS) };
   if (!signal.aborted) latest = outcome;

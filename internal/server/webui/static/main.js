@@ -1,5 +1,6 @@
 // Routing and refresh. A route is #VIEW?PARAMETERS, so every view has a URL that can be shared.
-import { findElement, formatRoute, openRoute } from "./dom.js";
+import { TeamScopeError } from "./api.js";
+import { createElement, findElement, formatRoute, openRoute } from "./dom.js";
 import { formatDateTime } from "./format.js";
 import { createOverviewView } from "./overview_view.js";
 import { createPipelineView } from "./pipeline_view.js";
@@ -48,8 +49,13 @@ async function repeatLoad(load, signal, maxDelayMilliseconds, showError, retries
       needsRefresh = await load(signal);
       staleNotice = `The data below is out of date. It was received at ${formatDateTime(Date.now() / 1000)} UTC. `;
     } catch (error) {
-      errorText = staleNotice + (error instanceof Error ? error.message : error);
-      needsRefresh = retriesFailedLoad;
+      if (error instanceof TeamScopeError && !signal.aborted) {
+        main.replaceChildren(createElement("p", { class: "muted" }, error.message));
+        needsRefresh = false;
+      } else {
+        errorText = staleNotice + (error instanceof Error ? error.message : error);
+        needsRefresh = retriesFailedLoad;
+      }
     }
     if (signal.aborted) return;
     showError(errorText);

@@ -1,7 +1,7 @@
 // Cluster health, the services with errors, throughput and the share of spans that is stored raw.
 import { fetchStatus, fetchWindows } from "./api.js";
 import { drawStackedBars } from "./chart.js";
-import { createBadge, createCard, createElement, createLegendEntry, createStatistic } from "./dom.js";
+import { createBadge, createCard, createElement, createLegendEntry, createStatistic, markClusterOnly } from "./dom.js";
 import { createErrorServices } from "./error_services.js";
 import { formatBytes, formatCount, formatDateTime, formatRounded, formatSeconds, formatShare, formatTime, formatWindowState } from "./format.js";
 import { renderProblems, updateList } from "./problems.js";
@@ -36,7 +36,8 @@ function renderDisk(node) {
 }
 
 /** @param {ClusterStatus} status */
-function createHealthStatistics({ nodes, problems, redundant, storage, cluster_time, copies_verified_at }) {
+function createHealthStatistics({ teams, nodes, problems, redundant, storage, cluster_time, copies_verified_at }) {
+  if (teams) return [createStatistic("Teams", teams.join(", "), "this token reads their traces, rules and results")];
   const isDegraded = !redundant || problems.length > 0 || nodes.some((node) => getNodeState(node) === "refusing");
   const notes = [`${nodes.filter((node) => node.live).length} of ${nodes.length} nodes live`];
   notes.push(redundant ? "redundant" : "not redundant");
@@ -49,6 +50,10 @@ function createHealthStatistics({ nodes, problems, redundant, storage, cluster_t
   return [cluster, createStatistic("Storage", createElement("span", {}, formatBytes(storage.stored_bytes), badge), note)];
 }
 
+/** @param {ClusterStatus} status */
+const createSealingStatistic = (status) =>
+  createStatistic("Sealed before", `${formatTime(status.sealed_before)} UTC`, `${formatSeconds(status.cluster_time - status.sealed_before)} ago; settled before ${formatTime(status.settled_before)}`);
+
 /** @param {ClusterStatus} status @param {ClusterWindow[]} settledWindows */
 function createStatistics(status, settledWindows) {
   const newest = settledWindows.at(-1);
@@ -58,7 +63,7 @@ function createStatistics(status, settledWindows) {
   return [
     createStatistic("Throughput", newest ? `${formatRounded(newest.audit.unique / status.window_seconds)} spans/s` : "–", note),
     createStatistic("Stored raw", formatShare(sumAudits(settledWindows, (audit) => audit.raw), releasedCount), `of ${formatCount(releasedCount)} spans in settled windows`),
-    createStatistic("Sealed before", `${formatTime(status.sealed_before)} UTC`, `${formatSeconds(status.cluster_time - status.sealed_before)} ago; settled before ${formatTime(status.settled_before)}`),
+    createSealingStatistic(status),
   ];
 }
 
@@ -152,7 +157,7 @@ export function createOverviewView() {
     element: createElement("div", {}, createElement("h1", {}, "Overview"), problems, warnings,
       createElement("div", { class: "statistics" }, health, statistics),
       createElement("div", { class: "service-cards" }, serviceCards.map((card) => card.element)),
-      createCard("Spans per second", chart), createCard("Nodes", nodes.element), rejectionCard),
+      markClusterOnly(createCard("Spans per second", chart)), markClusterOnly(createCard("Nodes", nodes.element)), rejectionCard),
     async loadHealth(signal) {
       const status = await fetchStatus(signal).catch((error) => {
         showUnknownHealth();
@@ -173,6 +178,10 @@ export function createOverviewView() {
     },
     async loadData(signal) {
       const status = await fetchStatus(signal);
+      if (status.teams) {
+        statistics.replaceChildren(createSealingStatistic(status));
+        return true;
+      }
       const start = status.cluster_time - Math.max(WINDOW_COUNT * status.window_seconds, MINIMUM_RANGE_SECONDS);
       const allWindows = await fetchWindows(signal, start).catch((error) => {
         statistics.replaceChildren();

@@ -1,6 +1,6 @@
 // The rule sets, and the progress of the newest one by collector.
 import { fetchRuleSets, fetchStatus } from "./api.js";
-import { createBadge, createCard, createElement, formatRoute } from "./dom.js";
+import { createBadge, createCard, createElement, formatRoute, markClusterOnly } from "./dom.js";
 import { formatCount, formatDateTime, formatSeconds } from "./format.js";
 import { createRuleChanges } from "./rule_changes.js";
 import { Table } from "./table.js";
@@ -29,7 +29,8 @@ export function createRolloutView(parameters) {
   const note = createElement("p", { class: "muted" }, "A collector that lacks an active rule set stores its spans raw, so results stay exact.");
   return {
     element: createElement("div", {}, createElement("h1", {}, "Rollout"),
-      createCard("Progress", summary, grid, note), changes.element, createCard("Collectors", collectorTable.element), createCard("Rule sets", setTable.element)),
+      markClusterOnly(createCard("Progress", summary, grid, note)), changes.element,
+      markClusterOnly(createCard("Collectors", collectorTable.element)), createCard("Rule sets", setTable.element)),
     async loadData(signal) {
       const [status, ruleSets] = await Promise.all([fetchStatus(signal), fetchRuleSets(signal)]);
       const newestNumber = ruleSets.at(-1)?.number ?? 0;
