@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -141,7 +140,7 @@ func (collection Collection) selectTimesOfAll(settings Settings, firstTime, last
 
 // sortObjects sorts objects by name, and removes the duplicates of overlapping ranges.
 func sortObjects(objects []*Object) []*Object {
-	slices.SortFunc(objects, func(left, right *Object) int { return cmp.Compare(left.Name, right.Name) })
+	slices.SortFunc(objects, compareObjects)
 	return removeDuplicateObjects(objects)
 }
 

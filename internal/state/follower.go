@@ -49,6 +49,7 @@ type Follower struct {
 	snapshot *Snapshot
 	changes  recordGroups
 	revision meta.Revision
+	view     *View // That of snapshot.
 	// confirmedAt is the uptime at which the latest successful round began.
 	confirmedAt time.Duration
 	// watch is nil while none is open. failure is why the latest one ended.
@@ -100,8 +101,9 @@ func (follower *Follower) applyChanges() error {
 
 // setSnapshot needs the mutex.
 func (follower *Follower) setSnapshot(snapshot *Snapshot) {
+	follower.view = snapshot.updateView(follower.snapshot, follower.view)
 	follower.snapshot, follower.revision, follower.changes = snapshot, snapshot.Revision, recordGroups{}
-	follower.environment.View.Update(snapshot.BuildView())
+	follower.environment.View.Update(follower.view)
 }
 
 // closeWatch needs the mutex. It does nothing if watch has already ended.

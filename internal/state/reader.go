@@ -11,7 +11,7 @@ import (
 // Decode parses a record, and sets its revision if it has one.
 func Decode[Record any](entry meta.Entry) (*Record, error) {
 	record := new(Record)
-	if err := json.Unmarshal(entry.Value, record); err != nil {
+	if err := unmarshalRecord(entry.Value, record); err != nil {
 		return nil, fmt.Errorf("decode metadata key %s: %w", entry.Key, err)
 	}
 	if versioned, ok := any(record).(interface{ setRevision(meta.Revision) }); ok {
@@ -27,6 +27,14 @@ func Decode[Record any](entry meta.Entry) (*Record, error) {
 		loss.Key = entry.Key
 	}
 	return record, nil
+}
+
+// unmarshalRecord omits the two scans of data that json.Unmarshal makes before it calls a json.Unmarshaler.
+func unmarshalRecord(data []byte, record any) error {
+	if unmarshaler, isUnmarshaler := record.(json.Unmarshaler); isUnmarshaler {
+		return unmarshaler.UnmarshalJSON(data)
+	}
+	return json.Unmarshal(data, record)
 }
 
 // ReadRecords returns the records in one key range.

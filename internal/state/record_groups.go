@@ -58,6 +58,11 @@ func (group recordGroup) find(key string) *cachedRecord {
 	return findSorted(group, key, (*cachedRecord).getKey)
 }
 
+// isSame reports whether two snapshots share the group.
+func (group recordGroup) isSame(other recordGroup) bool {
+	return len(group) == len(other) && (len(group) == 0 || &group[0] == &other[0])
+}
+
 // selectKeyOrder returns the comparison of a kind's keys. Result objects sort by name, so a snapshot need not sort them.
 func selectKeyOrder(kind Kind) func(left, right string) int {
 	if kind != kindResultObjects {
@@ -68,10 +73,10 @@ func selectKeyOrder(kind Kind) func(left, right string) int {
 	}
 }
 
-// mergeChanges returns a copy of group with changes, which it sorts. Of several changes of a key the last one holds.
-func (group recordGroup) mergeChanges(changes recordGroup, compareKeys func(left, right string) int) recordGroup {
+// mergeChanges returns the decoder of a copy of group with changes, which it sorts. Of several changes of a key the last one holds.
+func (group recordGroup) mergeChanges(changes recordGroup, compareKeys func(left, right string) int) *groupDecoder {
 	slices.SortStableFunc(changes, func(left, right *cachedRecord) int { return compareKeys(left.Key, right.Key) })
-	merged := make(recordGroup, 0, len(group)+len(changes))
+	merged, decoder := make(recordGroup, 0, len(group)+len(changes)), &groupDecoder{}
 	for index, change := range changes {
 		if index+1 < len(changes) && changes[index+1].Key == change.Key {
 			continue
@@ -81,13 +86,14 @@ func (group recordGroup) mergeChanges(changes recordGroup, compareKeys func(left
 		})
 		merged, group = append(merged, group[:unchangedCount]...), group[unchangedCount:]
 		if isReplaced {
-			group = group[1:]
+			decoder.removed, group = append(decoder.removed, group[0]), group[1:]
 		}
 		if change.Value != nil || change.decoded != nil {
-			merged = append(merged, change)
+			merged, decoder.added = append(merged, change), append(decoder.added, change)
 		}
 	}
-	return append(merged, group...)
+	decoder.group = append(merged, group...)
+	return decoder
 }
 
 // applyChanges returns the snapshot at revision. Its cost depends only on the kinds that have changes.
@@ -95,8 +101,8 @@ func (snapshot *Snapshot) applyChanges(revision meta.Revision, changes recordGro
 	next := *snapshot
 	next.Revision, next.records = revision, maps.Clone(snapshot.records)
 	for _, kind := range slices.Sorted(maps.Keys(changes)) {
-		decoder := groupDecoder{group: snapshot.records[kind].mergeChanges(changes[kind], selectKeyOrder(kind))}
-		if next.setRecords(kind, &decoder); decoder.err != nil {
+		decoder := snapshot.records[kind].mergeChanges(changes[kind], selectKeyOrder(kind))
+		if next.setRecords(kind, decoder); decoder.err != nil {
 			return nil, decoder.err
 		}
 		if next.records[kind] = decoder.group; len(decoder.group) == 0 {
@@ -110,13 +116,19 @@ func (snapshot *Snapshot) applyChanges(revision meta.Revision, changes recordGro
 // groupDecoder keeps the first error of decoding group.
 type groupDecoder struct {
 	group recordGroup
-	err   error
+	// group differs from that of the previous snapshot by removed and added. A replaced record has a version in both.
+	removed, added recordGroup
+	err            error
 }
 
 // decodeGroup returns nil for an empty group, and after an error.
-func decodeGroup[Record any](decoder *groupDecoder) (records []*Record) {
-	records = slices.Grow(records, len(decoder.group))
-	for _, cached := range decoder.group {
+func decodeGroup[Record any](decoder *groupDecoder) []*Record {
+	return decodeCached[Record](decoder, decoder.group)
+}
+
+func decodeCached[Record any](decoder *groupDecoder, group recordGroup) (records []*Record) {
+	records = slices.Grow(records, len(group))
+	for _, cached := range group {
 		record, isDecoded := cached.decoded.(*Record)
 		if !isDecoded {
 			if record, decoder.err = Decode[Record](cached.Entry); decoder.err != nil {
@@ -153,26 +165,6 @@ func decodeCursors[Cursor any](decoder *groupDecoder, partitionCount int) []Curs
 	return cursors
 }
 
-// decodeStreams returns the streams by ID. Keys of one length are already in that order, so it needs no comparison sort.
-func decodeStreams(decoder *groupDecoder) []*Stream {
-	byKey, byLength := decodeGroup[Stream](decoder), map[int][]*Stream{}
-	for start := 0; start < len(byKey); {
-		length, end := len(decoder.group[start].Key), start+1
-		for end < len(byKey) && len(decoder.group[end].Key) == length {
-			end++
-		}
-		if start == 0 && end == len(byKey) {
-			return byKey
-		}
-		byLength[length], start = append(byLength[length], byKey[start:end]...), end
-	}
-	byID := byKey[:0]
-	for _, length := range slices.Sorted(maps.Keys(byLength)) {
-		byID = append(byID, byLength[length]...)
-	}
-	return byID
-}
-
 // setRecords replaces the snapshot's records of one kind. It must not modify the old ones, which are shared.
 func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 	partitionCount := snapshot.Settings.CountMergePartitions() // completeCursors adds the others.
@@ -184,9 +176,9 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 	case kindObjects:
 		snapshot.Objects = sortObjects(decodeGroup[Object](decoder))
 	case kindOutputObjects:
-		snapshot.outputObjects = decodeGroup[Object](decoder) // Their keys sort as their names do.
+		snapshot.outputObjects = updateSorted(decoder, snapshot.outputObjects, compareObjects)
 	case kindResultObjects:
-		snapshot.resultObjects = removeDuplicateObjects(decodeGroup[Object](decoder))
+		snapshot.resultObjects = updateResultObjects(decoder, snapshot.resultObjects)
 	case KindCoordinator:
 		snapshot.Coordinator = decodeSingle[Coordinator](decoder)
 		snapshot.Settings = snapshot.Settings.WithChange(snapshot.Coordinator.SettingsChange)
@@ -208,17 +200,11 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 			snapshot.Draining = append(snapshot.Draining, record.getIdentifier())
 		}
 	case KindStream:
-		snapshot.Streams = decodeStreams(decoder)
+		snapshot.Streams = updateSorted(decoder, snapshot.Streams, compareStreams)
 	case KindCut:
 		snapshot.Cuts = decodeGroup[Cut](decoder)
 	case KindOutput:
-		snapshot.Outputs = decodeGroup[Output](decoder)
-		slices.SortFunc(snapshot.Outputs, func(left, right *Output) int {
-			if left.Revision != right.Revision {
-				return cmp.Compare(left.Revision, right.Revision)
-			}
-			return cmp.Compare(left.Name, right.Name)
-		})
+		snapshot.Outputs = updateSorted(decoder, snapshot.Outputs, compareOutputs)
 	case KindRemoval:
 		snapshot.RemovalRevision = decodeSingle[Versioned](decoder).Revision
 	case KindDiscard:

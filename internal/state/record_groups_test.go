@@ -2,6 +2,9 @@ package state
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -61,5 +64,47 @@ func BenchmarkSnapshotsOfFlush(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// Some objects have two keys, and the streams' keys have different lengths.
+func TestUpdatedSnapshotEqualsNewListing(t *testing.T) {
+	settings, random, stored := Settings{PartitionCount: 1}, rand.New(rand.NewPCG(0, 0)), map[string]meta.Entry{}
+	follower := &Follower{environment: &Environment{}}
+	follower.setSnapshot(newSnapshot(settings))
+	for range 500 {
+		follower.revision++
+		node := Node{Process: Process{ID: fmt.Sprint(random.IntN(5))}, Roles: []string{RoleWorker}}
+		entries := listReduceWrites(StreamID(random.IntN(15)), meta.Revision(random.IntN(3)))
+		entries = append(entries, buildResultEntry(random.IntN(10)), buildResultEntry(random.IntN(10)))
+		if last := &entries[len(entries)-1]; random.IntN(20) == 0 {
+			*last = meta.Entry{Key: CollectionResults.SelectPartition(0).FormatObjectKey(parseObjectName(buildResultEntry(0).Key), &Contents{MinTime: 7, MaxTime: 7}), Value: last.Value}
+		}
+		if random.IntN(4) == 0 {
+			entries = append(entries, meta.Entry{Key: KindNode.FormatName(node.ID).Key(), Value: Encode(node)})
+		}
+		for index := range entries {
+			entry := &entries[index]
+			entry.Revision = follower.revision
+			if stored[entry.Key] = *entry; random.IntN(2) == 0 {
+				entry.Value = nil
+				delete(stored, entry.Key)
+			}
+		}
+		follower.changes.addFollowed(entries, 0)
+		if err := follower.applyChanges(); err != nil {
+			t.Fatal(err)
+		}
+		actual, expected := follower.snapshot, applyEntries(t, newSnapshot(settings), slices.Collect(maps.Values(stored))...)
+		expected.Revision = actual.Revision
+		listContents := func(snapshot *Snapshot, view *View) []any {
+			return []any{snapshot.Streams, snapshot.Outputs, snapshot.outputObjects, snapshot.resultObjects, view}
+		}
+		if !reflect.DeepEqual(listContents(actual, follower.environment.View.Get()), listContents(expected, expected.BuildView())) {
+			t.Fatalf("the snapshot or view at revision %d differs from that of a listing", actual.Revision)
+		}
+		if !slices.IsSortedFunc(actual.Outputs, compareOutputs) || !slices.IsSortedFunc(actual.Streams, compareStreams) {
+			t.Fatalf("the outputs or streams at revision %d are not sorted", actual.Revision)
+		}
 	}
 }

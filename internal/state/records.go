@@ -111,7 +111,8 @@ type Cut struct {
 	// Uptime is the coordinator uptime at which the cut's poll had ended.
 	Uptime    time.Duration   `json:"uptime"`
 	Positions StreamPositions `json:"positions"`
-	// SpanCounts holds each stream's latest StreamReport.SpanCount. It only serves the estimate of a Shortfall.
+	// SpanCounts holds each stream's latest StreamReport.SpanCount. It only serves the estimate of a Shortfall,
+	// so Coordinator.Latest, which every worker decodes at each tick, is stored without it.
 	SpanCounts StreamPositions `json:"span_counts,omitempty"`
 	// ResponsiveTime is what CoveredTime would be without the missing streams. Releases up to 0.2.0 did not write it.
 	ResponsiveTime int64 `json:"responsive_time,omitempty"`

@@ -79,6 +79,28 @@ func (snapshot *Snapshot) BuildView() *View {
 	return view
 }
 
+// kindsOutsideView holds the kinds that change at each commit of a step, and that BuildView must not read.
+var kindsOutsideView = []Kind{
+	KindStream, KindOutput, KindDecide, KindStore, KindMerge, KindLarge, KindJoin, KindJoinMerge, kindOutputObjects, kindResultObjects,
+}
+
+// updateView is BuildView. It reads no node if the snapshot has the same inputs as previous, which may be nil.
+func (snapshot *Snapshot) updateView(previous *Snapshot, previousView *View) *View {
+	if previous == nil {
+		return snapshot.BuildView()
+	}
+	for _, groups := range []recordGroups{previous.records, snapshot.records} {
+		for kind := range groups {
+			if !slices.Contains(kindsOutsideView, kind) && !previous.records[kind].isSame(snapshot.records[kind]) {
+				return snapshot.BuildView()
+			}
+		}
+	}
+	view := *previousView
+	view.Revision = snapshot.Revision
+	return &view
+}
+
 // FindWorker returns a worker, or nil.
 func (view *View) FindWorker(id string) *Worker {
 	return findSorted(view.Workers, id, func(worker *Worker) string { return worker.ID })

@@ -33,6 +33,7 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polli
 	cut.Watermark = state.Watermark{Cut: previous.Cut + 1, CoveredTime: record.ClusterTime, ClosedBefore: record.Floor}
 	cut.CoveredUptime, cut.ResponsiveUptime = poll.StartUptime, poll.StartUptime
 	record.UnansweredStreams, cut.SpanCounts = nil, state.StreamPositions{}
+	recordedCounts := findDueCut(snapshot, previous.Cut, previous.Uptime).SpanCounts // For streams without an answer in this term.
 	for _, stream := range snapshot.Streams {
 		position, answer, isMissing := stream.FinalPosition, poll.Streams[stream.ID], record.IsMissing(stream.ID)
 		isIgnored := isMissing && failpoint.HasDefect(failpoint.SealWithoutMissingStream)
@@ -52,7 +53,7 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polli
 		if position > 0 {
 			cut.Positions[stream.ID] = position
 		}
-		if spanCount := max(previous.SpanCounts[stream.ID], answer.SpanCount); spanCount > 0 {
+		if spanCount := max(recordedCounts[stream.ID], answer.SpanCount); spanCount > 0 {
 			cut.SpanCounts[stream.ID] = spanCount
 		}
 	}

@@ -23,6 +23,7 @@ func PlanFlush(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.
 	updateShortfalls(next, snapshot, poll)
 	next.Disks, next.Flow = summarizeDisks(poll), advanceWindow(snapshot)
 	writes, cuts := planCutRecords(snapshot, next)
+	next.Latest.SpanCounts = nil
 	planFlush(next, snapshot.Settings, cuts, selectReleaseMode(next, snapshot, poll))
 	return writes
 }

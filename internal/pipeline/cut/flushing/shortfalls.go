@@ -29,9 +29,9 @@ func measureRate(first, last *state.Cut) float64 {
 
 // estimateStreamRate returns the highest rate of a stream since any recorded cut, because it may have become the active
 // one just before it failed at failureUptime.
-func estimateStreamRate(snapshot *state.Snapshot, id state.StreamID, failureUptime time.Duration) (rate float64) {
+func estimateStreamRate(next *state.Coordinator, snapshot *state.Snapshot, id state.StreamID, failureUptime time.Duration) (rate float64) {
 	for _, cut := range snapshot.Cuts {
-		spanCount := snapshot.Coordinator.Latest.SpanCounts[id] - cut.SpanCounts[id]
+		spanCount := next.Latest.SpanCounts[id] - cut.SpanCounts[id]
 		rate = max(rate, float64(spanCount)/max(failureUptime-cut.Uptime, minRateInterval).Seconds())
 	}
 	return rate
@@ -63,7 +63,7 @@ func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortf
 	var missingRate float64
 	for _, stream := range snapshot.Streams {
 		if next.IsMissing(stream.ID) && !snapshot.Coordinator.IsMissing(stream.ID) {
-			missingRate, isFound = missingRate+estimateStreamRate(snapshot, stream.ID, failureUptime), true
+			missingRate, isFound = missingRate+estimateStreamRate(next, snapshot, stream.ID, failureUptime), true
 		}
 	}
 	if !isFound {
@@ -87,7 +87,7 @@ func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortf
 func inflatesRate(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, baselineRate float64) bool {
 	var spanCount int64
 	for id := range snapshot.Coordinator.LateStreams {
-		spanCount += max(next.Latest.SpanCounts[id]-snapshot.Coordinator.Latest.SpanCounts[id], 0)
+		spanCount += poll.CountAddedSpans(id)
 	}
 	return poll.StartsTerm || float64(spanCount) > state.MaxLackingShare/2*baselineRate*minRateInterval.Seconds()
 }

@@ -200,7 +200,7 @@ func (poller *Poller) addAnswer(result *Result, id string, received answer, now 
 
 // addSilentStreams gives each stream without a new answer its previous one.
 func (poller *Poller) addSilentStreams(result *Result, snapshot *state.Snapshot) {
-	result.hasLateAnswer = map[state.StreamID]bool{}
+	result.hasLateAnswer, result.previousStreams = map[state.StreamID]bool{}, poller.previous.Streams
 	for _, stream := range snapshot.Streams {
 		previous, wasListed := poller.previous.Streams[stream.ID]
 		if !wasListed {

@@ -41,6 +41,13 @@ type Result struct {
 
 	// hasLateAnswer is true for a stream whose answer is new, but to the poll of an earlier tick.
 	hasLateAnswer map[state.StreamID]bool
+	// previousStreams is Streams of the term's previous tick.
+	previousStreams map[state.StreamID]StreamAnswer
+}
+
+// CountAddedSpans returns by how much the SpanCount of a stream has risen since the term's previous tick.
+func (poll *Result) CountAddedSpans(id state.StreamID) int64 {
+	return poll.Streams[id].SpanCount - poll.previousStreams[id].SpanCount
 }
 
 // IsSilent reports whether an open stream has no new answer.
