@@ -87,6 +87,9 @@ type Rule struct {
 	MaxBytes        int64             `json:"max_bytes,omitempty"`
 	Export          *bool             `json:"export,omitempty"`     // Present only if false.
 	Suspension      string            `json:"suspension,omitempty"` // The reason why the rule is not evaluated.
+	// Selector is that of a listed team. ExcludedSelectorCount earlier selectors may take spans from it.
+	Selector              string `json:"selector,omitempty"`
+	ExcludedSelectorCount int    `json:"excluded_selector_count,omitempty"`
 	// ActiveUntil, unless 0, replaces that of the RuleSet, which then lasts longer only for other rules.
 	ActiveUntil int64 `json:"active_until,omitempty"`
 	// IsDuration is true if the values, quantiles or bounds of the rule's results are durations.

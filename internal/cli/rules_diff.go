@@ -120,6 +120,9 @@ func formatRuleFields(rule *api.Rule, includeOwner bool) []string {
 	if !rule.Keep && rule.MaxBytes != rules.DefaultMaxBytes {
 		fields = append(fields, fmt.Sprint("max_bytes: ", rule.MaxBytes))
 	}
+	if rule.Selector != "" {
+		fields = append(fields, fmt.Sprintf("team's selector: %s, after %d overlapping ones", rule.Selector, rule.ExcludedSelectorCount))
+	}
 	if rule.Export != nil {
 		fields = append(fields, fmt.Sprint("export: ", *rule.Export))
 	}

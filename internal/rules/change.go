@@ -105,6 +105,9 @@ func FormatRule(rule *Rule) *api.Rule {
 		Name: rule.Name, Version: rule.Version.String(), Group: rule.Group, Team: rule.Team, Keep: rule.Keep, SampleRatio: rule.SampleRatio,
 		Expression: rule.Expression, IntervalSeconds: rule.IntervalSeconds, Labels: rule.Labels, Suspension: rule.Suspension,
 	}
+	if rule.Ownership != nil {
+		formatted.Selector, formatted.ExcludedSelectorCount = rule.Ownership.GetSelector()
+	}
 	if rule.SkipsExport {
 		formatted.Export = new(false)
 	}

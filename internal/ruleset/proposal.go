@@ -24,7 +24,7 @@ type proposal struct {
 	// upgradedNumber, unless 0, marks the proposal of an Upgrader. It changes no definition, and creates a rule set
 	// only if this set is still the newest.
 	upgradedNumber int64
-	// revisions lists the versions that readUpgradedSet has created and that are not saved yet.
+	// revisions lists the versions that addRevision has recorded and that are not saved yet.
 	revisions       []rules.Change
 	revisedVersions map[rules.Version]bool // Also those that are saved.
 	// storedSets holds the results of readStoredSet, so that a repeated attempt fits between two ticks.
@@ -146,7 +146,7 @@ func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []r
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := proposed.loadTeams(newestNumber, newest); err != nil {
+	if err := proposed.loadTeams(newestNumber); err != nil {
 		return nil, nil, err
 	}
 	if team := proposed.scope.Team; team != "" && len(proposed.applied.Rules) == 0 && proposed.scope.IsRollback &&

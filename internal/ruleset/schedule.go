@@ -64,10 +64,10 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 	return planned, nil
 }
 
-// isUrgent reports whether the attempt is exempt from maxCreatedRuleCount. A suspension protects the cluster, so it
-// waits for a pending change only once its attempts have proved too slow.
+// isUrgent reports whether the attempt is exempt from maxCreatedRuleCount. A suspension or a change of teams protects
+// the cluster, so it waits for a pending change only once its attempts have proved too slow.
 func (update *setUpdate) isUrgent() bool {
-	return update.request.Suspension != nil && update.attemptCount < maxApplyAttempts/4
+	return update.isInPlace() && update.attemptCount < maxApplyAttempts/4
 }
 
 // findInterimSet returns the scheduled set number with the update's changes, or nil if that is invalid.
@@ -89,10 +89,10 @@ func (set *createdSet) extendRule(name string, end int64) {
 	set.extendedEnds[name] = max(set.extendedEnds[name], end)
 }
 
-// applyToEarlierSet is rules.ApplyChanges, except that a suspension copies no definition, which may be pending.
+// applyToEarlierSet is rules.ApplyChanges, except that an update in place copies no definition, which may be pending.
 func (update *setUpdate) applyToEarlierSet(original []*rules.Rule) (ruleList []*rules.Rule, isValid bool) {
-	if update.request.Suspension != nil {
-		return update.applySuspension(original), true
+	if update.isInPlace() {
+		return update.applyInPlace(original), true
 	}
 	return rules.ApplyChanges(original, update.changes)
 }
@@ -105,7 +105,7 @@ func (update *setUpdate) adjustExtensions(planned []createdSet) {
 		rulesByName, nextByName := rules.IndexByName(set.ruleList), rules.IndexByName(next.ruleList)
 		for _, change := range update.changes {
 			before, after := rulesByName[change.Name()], nextByName[change.Name()]
-			if update.request.Suspension == nil {
+			if !update.isInPlace() {
 				delete(set.extendedEnds, change.Name())
 			} else if isRecording(before) && isRecording(after) && before.IntervalSeconds != after.IntervalSeconds {
 				set.extendRule(change.Name(), findSharedBoundary(next.from, before, after))

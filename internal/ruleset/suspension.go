@@ -31,16 +31,24 @@ func validateSuspension(suspension *api.Suspension) error {
 
 // combineRules returns the rules that the proposal makes of those of the newest set.
 func (proposed *proposal) combineRules(newest []*rules.Rule) ([]*rules.Rule, error) {
-	if proposed.upgradedNumber != 0 || proposed.request.Teams != nil {
+	if proposed.upgradedNumber != 0 {
 		return newest, nil
 	}
-	if proposed.request.Suspension != nil {
-		return proposed.applySuspension(newest), nil
+	if proposed.isInPlace() {
+		return proposed.applyInPlace(newest), nil
 	}
 	return proposed.scope.Combine(newest, proposed.applied)
 }
 
-func (proposed *proposal) applySuspension(ruleList []*rules.Rule) []*rules.Rule {
+// isInPlace reports whether the proposal modifies the running and the pending versions of rules, and no definition.
+func (proposed *proposal) isInPlace() bool {
+	return proposed.request.Suspension != nil || proposed.request.Teams != nil
+}
+
+func (proposed *proposal) applyInPlace(ruleList []*rules.Rule) []*rules.Rule {
+	if proposed.request.Teams != nil {
+		return rules.BindTeams(ruleList, proposed.teams)
+	}
 	return proposed.scope.SetSuspension(ruleList, proposed.request.Suspension.Rules, proposed.request.Suspension.Reason)
 }
 
@@ -52,7 +60,7 @@ func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*
 			isChanged[change.Name()] = true
 		}
 	}
-	if len(isChanged) == 0 || proposed.request.Suspension != nil {
+	if len(isChanged) == 0 || proposed.isInPlace() {
 		return combined, nil
 	}
 	suspended, err := proposed.readSuspendedAtActivation()
@@ -176,9 +184,9 @@ func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
 	return nil
 }
 
-// includeRunningRules makes the changes of a suspension cover every set that starts windows from the boundary from on.
+// includeRunningRules makes the changes of an update in place cover every set that starts windows from the boundary from on.
 func (update *setUpdate) includeRunningRules(activations []state.Activation, from int64) error {
-	if update.request.Suspension == nil {
+	if !update.isInPlace() {
 		return nil
 	}
 	changesByName := map[string]rules.Change{}
@@ -186,11 +194,16 @@ func (update *setUpdate) includeRunningRules(activations []state.Activation, fro
 		if activation.Until != 0 && activation.Until <= max(from, activation.From) {
 			continue
 		}
-		ruleList, err := update.readStoredSet(activation.Number)
+		readSet := update.readStoredSet
+		if update.request.Teams != nil { // Its new versions are those of the upgraded rules.
+			readSet = update.readUpgradedSet
+		}
+		ruleList, err := readSet(activation.Number)
 		if err != nil {
 			return err
 		}
-		for _, change := range rules.Compare(ruleList, update.applySuspension(ruleList)) {
+		for _, change := range rules.Compare(ruleList, update.applyInPlace(ruleList)) {
+			update.addRevision(change)
 			if activation.Until == 0 || findRuleEnd(activations, index, change.Before) > from {
 				changesByName[change.Name()] = change
 			}
@@ -200,7 +213,7 @@ func (update *setUpdate) includeRunningRules(activations []state.Activation, fro
 	for _, name := range slices.Sorted(maps.Keys(changesByName)) {
 		update.changes = append(update.changes, changesByName[name])
 	}
-	return nil
+	return update.checkRemovedTeams()
 }
 
 // listStillSuspended returns the reason, by rule name, for each suspended rule of the applied groups.

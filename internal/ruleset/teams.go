@@ -39,26 +39,27 @@ func (cache *TeamsCache) Read(store meta.Store, schedule state.Schedule) (*teams
 	return teamSet, err
 }
 
-// loadTeams sets teams and previousTeams for a rule set that follows the set newestNumber, which has the rules newest.
-func (proposed *proposal) loadTeams(newestNumber int64, newest []*rules.Rule) (err error) {
-	if proposed.previousTeams, err = proposed.setReader.ReadTeams(newestNumber); err != nil {
-		return err
-	}
-	if proposed.request.Teams == nil {
+// loadTeams sets teams and previousTeams for a rule set that follows the set newestNumber.
+func (proposed *proposal) loadTeams(newestNumber int64) (err error) {
+	if proposed.previousTeams, err = proposed.setReader.ReadTeams(newestNumber); proposed.request.Teams == nil {
 		proposed.teams = proposed.previousTeams
-		return nil
 	}
-	var unlisted []string
-	for _, rule := range newest {
-		if rule.Ownership != nil && proposed.teams.FindIndex(rule.Team) == teams.NoOwner && !slices.Contains(unlisted, rule.Team) {
-			unlisted = append(unlisted, rule.Team)
+	return err
+}
+
+// checkRemovedTeams fails if the changes would let rules of a listed team match all spans, unless the request prunes.
+func (update *setUpdate) checkRemovedTeams() error {
+	var removed []string
+	for _, change := range update.changes {
+		if change.Before.Ownership != nil && change.After.Ownership == nil && !slices.Contains(removed, change.After.Team) {
+			removed = append(removed, change.After.Team)
 		}
 	}
-	if len(unlisted) > 0 && !proposed.request.Prune {
-		return api.NewBadRequestError(fmt.Errorf("this would remove the teams %s, whose rules would then read the spans of all teams; "+
-			"delete their rules first, or add --prune", strings.Join(unlisted, ", ")))
+	if len(removed) == 0 || update.request.Prune {
+		return nil
 	}
-	return nil
+	return api.NewBadRequestError(fmt.Errorf("this would remove the teams %s, whose rules would then read the spans of all teams; "+
+		"delete their rules first, or add --prune", strings.Join(removed, ", ")))
 }
 
 // parseTeams validates a request with Teams, and sets teams.

@@ -79,15 +79,19 @@ func (proposed *proposal) readUpgradedSet(number int64) ([]*rules.Rule, error) {
 		return nil, err
 	}
 	upgraded, _, err := rules.UpgradeSet(stored)
+	for index, rule := range upgraded {
+		proposed.addRevision(rules.Change{Before: stored[index], After: rule})
+	}
+	return upgraded, err
+}
+
+// addRevision records the version that change creates, if any, so that its definition is saved.
+func (proposed *proposal) addRevision(change rules.Change) {
 	if proposed.revisedVersions == nil {
 		proposed.revisedVersions = map[rules.Version]bool{}
 	}
-	for index, rule := range upgraded {
-		// A transaction must not write a key twice.
-		if rule.Version != stored[index].Version && !proposed.revisedVersions[rule.Version] {
-			proposed.revisedVersions[rule.Version] = true
-			proposed.revisions = append(proposed.revisions, rules.Change{Before: stored[index], After: rule})
-		}
+	// A transaction must not write a key twice.
+	if version := change.After.Version; version != change.Before.Version && !proposed.revisedVersions[version] {
+		proposed.revisedVersions[version], proposed.revisions = true, append(proposed.revisions, change)
 	}
-	return upgraded, err
 }

@@ -45,3 +45,12 @@ func Parse(fileName, content string) (*Set, error) {
 	}
 	return set, err
 }
+
+// ReadFile parses the teams file at path.
+func ReadFile(path string) (*Set, error) {
+	content, err := yamlfile.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, content)
+}

@@ -77,12 +77,9 @@ func (ownership *Ownership) GetHash() xxh3.Uint128 {
 	return ownership.hash
 }
 
-// ListSelectors returns the team's selector, and those that take spans from it.
-func (ownership *Ownership) ListSelectors() (own string, excluded []string) {
-	for _, other := range ownership.excluded {
-		excluded = append(excluded, other.text)
-	}
-	return ownership.selector.text, excluded
+// GetSelector returns the team's selector in canonical form, and the number of selectors that may take spans from it.
+func (ownership *Ownership) GetSelector() (text string, excludedCount int) {
+	return ownership.selector.text, len(ownership.excluded)
 }
 
 // Owns reports whether the team owns the spans of a Resource message body. A nil Ownership owns all spans.

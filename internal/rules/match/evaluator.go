@@ -129,6 +129,7 @@ func (e *Evaluator) findResourceConditions() []int32 {
 	for index := range matches {
 		conditions = append(conditions, int32(matches[index].RuleIndex))
 	}
+	conditions = e.selectOwnedConditions(conditions)
 	e.resourceCache.cacheList(e.projection, conditions)
 	return conditions
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // Program is a compiled rule set. It is immutable, and Evaluators may share it.
@@ -23,6 +24,9 @@ type Program struct {
 	resourceRoot, spanRoot int32
 	guards                 [][]guard // By resource condition.
 	temporaryCount         int32
+	// owners is nil unless a rule has an Ownership. conditionOwnerships holds indexes in it, by resource condition.
+	owners              *teams.Resolver
+	conditionOwnerships []int32
 }
 
 // Rules returns the read-only list that was passed to Compile.
@@ -93,6 +97,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 		paths[index] = &rulePath{output: c.compileOutput(index, rule.Query)}
 		c.addConjuncts(paths[index], rule.Query.Filter)
 	}
+	c.compileOwnerships(paths)
 	c.buildTries(paths)
 	slices.Sort(program.projectedFields)
 	program.projectedFields = slices.Clone(slices.Compact(program.projectedFields))

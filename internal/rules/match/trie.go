@@ -11,6 +11,7 @@ import (
 type rulePath struct {
 	predicates []*predicate
 	output     output
+	ownership  int32 // An index in Program.owners, or noOwnership.
 }
 
 // trieNode represents the conjunction of the predicates on its path.
@@ -53,17 +54,18 @@ func (c *compiler) buildTries(paths []*rulePath) {
 		slices.SortFunc(path.predicates, c.comparePredicates)
 		predicates := slices.Compact(path.predicates)
 		path.predicates = predicates
-		var key []byte
+		key := binary.AppendVarint(nil, int64(path.ownership))
 		count := 0
 		for ; count < len(predicates) && predicates[count].readsOnly(inputResource); count++ {
 			key = binary.AppendVarint(key, int64(predicates[count].id))
 		}
-		if count == 0 {
+		if count == 0 && path.ownership == noOwnership {
 			continue
 		}
 		if guardsByKey[string(key)] == nil {
 			index := int32(len(resourcePaths))
 			guardsByKey[string(key)] = &predicate{id: len(c.predicates) + int(index), isGuard: true, resourceCondition: index}
+			c.program.conditionOwnerships = append(c.program.conditionOwnerships, path.ownership)
 			resourcePaths = append(resourcePaths, &rulePath{
 				predicates: predicates[:count],
 				output:     output{ruleIndex: index, classes: allClasses, grouping: c.internGrouping(nil, false)},

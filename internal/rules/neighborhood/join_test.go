@@ -207,6 +207,10 @@ func computeReferenceResults(tb testing.TB, ruleList []*rules.Rule, traces ptrac
 	for _, rule := range ruleList {
 		parsed, err := reference.ParseRule(rule.Expression)
 		otlptest.CheckNoError(tb, err)
+		if rule.Ownership != nil {
+			index := rule.Team[0] - '0'
+			otlptest.CheckNoError(tb, parsed.RestrictToTeam(teamSelectors[index], teamSelectors[:index]))
+		}
 		evaluator, samples := reference.NewEvaluator([]*reference.Rule{parsed}), map[string][]reference.Sample{}
 		for _, spans := range spansByTrace {
 			for _, span := range reference.JoinTrace(spans, windowSeconds, rule.JoinWindows) {

@@ -55,6 +55,9 @@ func (set slotSet) addTo(target []uint64) {
 type demand struct {
 	slots         slotSet
 	needsParentID bool
+	// isOfRelative marks what a team's rules read from its spans as parents, and with rootSlots as roots.
+	isOfRelative bool
+	rootSlots    slotSet
 }
 
 // reach holds the attribute keys of what the rules with one JoinWindows read from other spans.
@@ -74,7 +77,7 @@ type Plan struct {
 
 	// A local filter is the operands of a rule's top-level && that read only the span itself.
 	localFilters *match.Program
-	demands      []demand // By index in localFilters.
+	demands      []*demand // By index in localFilters.
 	slots        []slot
 	slotsByName  map[string]int
 	// Every span needs parentSlots, and one without a parent ID also rootSlots.
@@ -92,16 +95,29 @@ func Compile(ruleList []*rules.Rule) *Plan {
 	}
 	plan := &Plan{slotsByName: map[string]int{}, keyNames: [][]byte{noKey: nil}}
 	var joined, filters []*rules.Rule
-	filtersByName := map[string]int{}
+	demandsByName := map[string]*demand{}
+	getOrAddDemand := func(name string, filter *rules.Rule) *demand {
+		if demandsByName[name] == nil {
+			demandsByName[name] = &demand{}
+			filters, plan.demands = append(filters, filter), append(plan.demands, demandsByName[name])
+		}
+		return demandsByName[name]
+	}
 	for _, rule := range ruleList {
 		local := selectConjuncts(rule.Query.Filter, func(conjunct traceql.Expression) bool { return !traceql.HasJoinedField(conjunct) })
 		filter := &traceql.Query{Filter: local, TrimsTraceIDs: rule.Query.TrimsTraceIDs}
 		name := fmt.Sprintf("filter %016x", xxh3.HashString(local.String()))
-		if _, isKnown := filtersByName[name]; !isKnown {
-			filtersByName[name] = len(filters)
-			filters, plan.demands = append(filters, &rules.Rule{Keep: true, Query: filter}), append(plan.demands, demand{})
+		rewriter := ruleRewriter{plan: plan, reach: plan.getOrAddReach(rule.JoinWindows)}
+		if rule.Ownership != nil {
+			rewriter.ownerSuffix = fmt.Sprintf(" of %x", rule.Ownership.GetHash().Bytes())
+			if slices.ContainsFunc(rule.Query.ListFields(), isMaskedField) {
+				ownedSpans := &rules.Rule{Keep: true, Query: &traceql.Query{Filter: trueLiteral}, Ownership: rule.Ownership}
+				rewriter.relativeDemand = getOrAddDemand(rewriter.ownerSuffix, ownedSpans)
+				rewriter.relativeDemand.isOfRelative = true
+			}
 		}
-		rewriter := ruleRewriter{plan: plan, demand: &plan.demands[filtersByName[name]], reach: plan.getOrAddReach(rule.JoinWindows)}
+		name += rewriter.ownerSuffix
+		rewriter.demand = getOrAddDemand(name, &rules.Rule{Keep: true, Query: filter, Ownership: rule.Ownership})
 		joined = append(joined, rewriter.rewriteRule(rule, name))
 	}
 	plan.Program, plan.localFilters = match.Compile(joined), match.Compile(filters)

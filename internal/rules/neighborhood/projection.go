@@ -104,7 +104,7 @@ func (p *projection) evaluateFilters(rows []Row) error {
 			return err
 		}
 		for _, found := range p.spanEvaluator.Evaluate(span) {
-			p.addDemand(position, &p.plan.demands[found.RuleIndex])
+			p.addDemand(rows, position, p.plan.demands[found.RuleIndex])
 		}
 	}
 	for len(rowIndexes) > 0 {
@@ -113,7 +113,7 @@ func (p *projection) evaluateFilters(rows []Row) error {
 			found := &matches[index]
 			for groupIndex := range found.Groups {
 				for _, position := range found.GetPositions(&found.Groups[groupIndex]) {
-					p.addDemand(positions[position], &p.plan.demands[found.RuleIndex])
+					p.addDemand(rows, positions[position], p.plan.demands[found.RuleIndex])
 				}
 			}
 		}
@@ -122,9 +122,14 @@ func (p *projection) evaluateFilters(rows []Row) error {
 	return nil
 }
 
-func (p *projection) addDemand(position int, added *demand) {
-	if p.flags[position] |= flagCandidate; added.needsParentID {
-		p.flags[position] |= flagHasParentID
+func (p *projection) addDemand(rows []Row, position int, added *demand) {
+	switch {
+	case added.needsParentID:
+		p.flags[position] |= flagCandidate | flagHasParentID
+	case !added.isOfRelative:
+		p.flags[position] |= flagCandidate
+	case p.batch.Rows[rows[position].Index].ParentSpanID == otlp.SpanID{}:
+		added.rootSlots.addTo(p.slotWords[position*p.wordCount:])
 	}
 	added.slots.addTo(p.slotWords[position*p.wordCount:])
 }

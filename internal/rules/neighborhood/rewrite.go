@@ -6,6 +6,7 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // ruleRewriter makes one rule read joined spans, and records in the plan what it needs from the tuples.
@@ -13,7 +14,14 @@ type ruleRewriter struct {
 	plan   *Plan
 	demand *demand
 	reach  *reach
+	// For a rule with an Ownership, ownerSuffix ends the names of the slots that only its team's spans have.
+	// relativeDemand holds those of its masked fields.
+	ownerSuffix    string
+	relativeDemand *demand
 }
+
+// isMaskedField reports whether field is missing for a team's rule if the parent or root is another team's span.
+func isMaskedField(field traceql.Field) bool { return field.IsJoined() && !teams.IsVisibleField(field) }
 
 func isMessageField(field traceql.Field) bool {
 	return field.Scope == traceql.ScopeEvent || field.Scope == traceql.ScopeLink
@@ -32,7 +40,7 @@ func isInEveryTuple(field traceql.Field) bool {
 // rewriteRule replaces the local filter with the flag flagName, so that the tuples need not have its fields. The operands
 // that read events or links remain, because they also select the matching ones.
 func (rewriter ruleRewriter) rewriteRule(rule *rules.Rule, flagName string) *rules.Rule {
-	query, rewritten, needsFlag := *rule.Query, *rule, false
+	query, rewritten, needsFlag := *rule.Query, *rule, rule.Ownership != nil
 	remainder := selectConjuncts(query.Filter, func(conjunct traceql.Expression) bool {
 		fields := traceql.AppendFields(nil, conjunct)
 		needsValue := slices.ContainsFunc(fields, func(field traceql.Field) bool { return !isInEveryTuple(field) })
@@ -51,7 +59,7 @@ func (rewriter ruleRewriter) rewriteRule(rule *rules.Rule, flagName string) *rul
 	for index, item := range query.GroupBy {
 		query.GroupBy[index].Expression = traceql.ReplaceFields(item.Expression, rewriter.replaceField)
 	}
-	rewritten.Query = &query
+	rewritten.Query, rewritten.Ownership = &query, nil // A joined span has no resource, and the flag implies the owner.
 	return &rewritten
 }
 
@@ -107,7 +115,14 @@ func (rewriter ruleRewriter) readJoinedField(field traceql.Field) string {
 	if key := keysOfIntrinsics[field.Intrinsic]; key != nil {
 		return plan.assignKey(key)
 	}
-	index := plan.getOrAddSlot(newFieldSlot(field))
+	read := newFieldSlot(field)
+	if rewriter.relativeDemand != nil && isMaskedField(field) {
+		read.name += rewriter.ownerSuffix
+		if slots = &rewriter.relativeDemand.rootSlots; field.IsOfParent() {
+			slots = &rewriter.relativeDemand.slots
+		}
+	}
+	index := plan.getOrAddSlot(read)
 	slots.add(index)
 	return plan.assignKey(&(*keys)[index])
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 const maxDuration = 365 * 24 * time.Hour
@@ -74,7 +75,7 @@ func (p *fileParser) parseFile(content string) ([]testCase, error) {
 	if root == nil {
 		return nil, p.Err()
 	}
-	values := p.ReadMapping(root, "a test file", "rule_files", "window", "tests")
+	values := p.ReadMapping(root, "a test file", "rule_files", "teams_file", "window", "tests")
 	if err := p.Err(); err != nil {
 		return nil, err
 	}
@@ -108,10 +109,17 @@ func (p *fileParser) loadRules(root *yaml.Node, values yamlfile.Mapping) (err er
 		}
 		files = append(files, found...)
 	}
+	var teamSet *teams.Set
+	if node := values["teams_file"]; node != nil {
+		if teamSet, err = teams.ReadFile(p.resolvePath(node, "teams_file")); err != nil {
+			p.ReportErrorf(node.Line, "%v", err)
+		}
+	}
 	if err := p.Err(); err != nil {
 		return err
 	}
 	p.ruleList, err = rules.Parse(files, p.windowSeconds)
+	p.ruleList = rules.BindTeams(p.ruleList, teamSet)
 	for _, rule := range p.ruleList {
 		p.rulesByName[rule.Name] = rule
 	}

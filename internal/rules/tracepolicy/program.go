@@ -44,7 +44,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 		for _, alternative := range rule.ListAlternatives() {
 			query := *rule.Query
 			query.Filter = alternative.Filter
-			filters = append(filters, &rules.Rule{Keep: true, Query: &query})
+			filters = append(filters, &rules.Rule{Keep: true, Query: &query, Ownership: rule.Ownership})
 			bound := Bound{MinDuration: time.Duration(alternative.MinDuration), MinSpanCount: alternative.MinSpanCount, RuleTag: ComputeRuleTag(rule)}
 			program.clauses, program.needsTimes = append(program.clauses, Clause{rule, bound}), program.needsTimes || bound.MinDuration > 0
 		}

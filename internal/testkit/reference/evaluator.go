@@ -21,6 +21,7 @@ type Span struct {
 	ResourceSpans ptrace.ResourceSpans
 	ScopeSpans    ptrace.ScopeSpans
 	neighborhood  *neighborhood // Set by JoinTrace.
+	reader        *Rule         // The rule that is being evaluated.
 }
 
 // IterateSpans yields every span of traces in order.
@@ -77,7 +78,7 @@ func (evaluator *Evaluator) Evaluate(span Span) []Match {
 	var matches []Match
 	for _, index := range evaluator.candidateIndexes {
 		rule := evaluator.rules[index]
-		if rule.filter.evaluateCondition(&span) != truthTrue {
+		if span.reader = rule; rule.filter.evaluateCondition(&span) != truthTrue {
 			continue
 		}
 		bound := rule.bindMatchingMessages(&span)
@@ -102,7 +103,7 @@ func (rule *Rule) MayMatchResource(resourceSpans ptrace.ResourceSpans) bool {
 }
 
 func (rule *Rule) matchesResource(span *Span) bool {
-	return !slices.ContainsFunc(rule.resourceConjuncts, func(conjunct *expression) bool { return conjunct.evaluateCondition(span) != truthTrue })
+	return rule.ownsSpan(span) && !slices.ContainsFunc(rule.resourceConjuncts, func(conjunct *expression) bool { return conjunct.evaluateCondition(span) != truthTrue })
 }
 
 func (rule *Rule) readSample(span *Span) (Sample, bool) {

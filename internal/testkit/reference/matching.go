@@ -27,7 +27,7 @@ func (node *expression) listFields(scope string, skipsConditions bool) (fields [
 // splitMessages returns one copy of span for each of its messages of scope.
 func splitMessages(span *Span, scope string) (messages []*Span) {
 	addCopy := func() *Span {
-		copied := &Span{ptrace.NewSpan(), span.ResourceSpans, span.ScopeSpans, span.neighborhood}
+		copied := &Span{ptrace.NewSpan(), span.ResourceSpans, span.ScopeSpans, span.neighborhood, span.reader}
 		span.CopyTo(copied.Span)
 		messages = append(messages, copied)
 		return copied

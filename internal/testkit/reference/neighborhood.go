@@ -133,7 +133,7 @@ func makeRelativeReader(findRelative func(*Span) *Span, read fieldReader) fieldR
 	}
 	return func(span *Span) value {
 		if relative := findRelative(span); relative != nil {
-			return read(relative)
+			return read(span.reader.maskRelative(relative))
 		}
 		return value{}
 	}

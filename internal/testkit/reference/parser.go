@@ -17,7 +17,8 @@ type Rule struct {
 	field             *expression
 	quantiles         map[string]*big.Rat // By their text.
 	bounds            []number
-	groupBy           []groupItem // Sorted by key, without duplicates.
+	groupBy           []groupItem   // Sorted by key, without duplicates.
+	selectors         []*expression // See RestrictToTeam.
 }
 
 type groupItem struct {

@@ -42,6 +42,8 @@ type Options struct {
 	TraceFraction float64
 	// Seed selects the rule subset and the trace sample.
 	Seed uint64
+	// EarlierSelectors holds, by team, the selectors that precede its own. The API lists only how many overlap with it.
+	EarlierSelectors map[string][]string
 	// AllowUnsealed skips windows that are not sealed, which are otherwise violations.
 	AllowUnsealed bool
 	// HasSingleFaults says that both replicas of a stream never failed together, so no span is raw for that reason.

@@ -67,7 +67,7 @@ func (run *checker) loadRules(ctx context.Context) (err error) {
 			rule := versions[listed.Version]
 			if rule == nil {
 				rule = &ruleVersion{Rule: listed}
-				if rule.parsed, err = reference.ParseRule(listed.Expression); err != nil {
+				if rule.parsed, err = run.parseRule(listed); err != nil {
 					return fmt.Errorf("rule %q: %w", listed.Name, err)
 				}
 				versions[listed.Version], run.rules = rule, append(run.rules, rule)
@@ -87,6 +87,20 @@ func (run *checker) loadRules(ctx context.Context) (err error) {
 	}
 	run.indexRecordingRules()
 	return nil
+}
+
+func (run *checker) parseRule(listed api.Rule) (*reference.Rule, error) {
+	parsed, err := reference.ParseRule(listed.Expression)
+	if err != nil || listed.Selector == "" {
+		return parsed, err
+	}
+	var earlier []string
+	if listed.ExcludedSelectorCount > 0 {
+		if earlier = run.options.EarlierSelectors[listed.Team]; earlier == nil {
+			return nil, fmt.Errorf("Options.EarlierSelectors lacks the team %q", listed.Team)
+		}
+	}
+	return parsed, parsed.RestrictToTeam(listed.Selector, earlier)
 }
 
 // indexRecordingRules sets recordingRules from rules.

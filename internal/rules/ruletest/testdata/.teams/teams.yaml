@@ -1,0 +1,3 @@
+teams:
+  - {name: payments, selector: '{ resource.service.name = "pay" }'}
+  - {name: shop, selector: '{ resource.namespace = "shop" }'}
