@@ -64,7 +64,7 @@ func (reader *Reader) Owns(resource []byte) bool {
 // ListSelectors returns filters of which each span that the reader owns satisfies at least one.
 func (reader *Reader) ListSelectors() (selectors []string) {
 	for _, ownership := range reader.ownerships {
-		own, _ := ownership.ListSelectors()
+		own, _ := ownership.GetSelector()
 		selectors = append(selectors, own)
 	}
 	return selectors
