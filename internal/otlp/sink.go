@@ -14,6 +14,9 @@ var (
 	// ErrRejected marks a well-formed request of which no span was accepted.
 	// Clients must not retry it.
 	ErrRejected = errors.New("OTLP request rejected")
+	// ErrQuotaExceeded marks a request of which every span is above its team's quota. Clients should retry it, but
+	// another node would refuse it too.
+	ErrQuotaExceeded = errors.New("ingest quota exceeded")
 )
 
 // Outcome is the result of an export request that succeeded in full or in part.

@@ -124,6 +124,9 @@ func (collector *collector) prepareIngest() error {
 	if err != nil && !collector.hasLoadedRules.Load() {
 		return fmt.Errorf("this collector refuses spans until it has loaded its keep rules: %w", err)
 	}
+	if environment := collector.node.environment; !environment.Self.HasRole(state.RoleWorker) { // A worker's task does that.
+		environment.TeamUsage.SetTeams(collector.rollout.Current().Teams)
+	}
 	collector.hasLoadedRules.Store(true)
 	return errors.Join(err, collector.appender.MaintainStreams(poll.PeerOffer), collector.appender.ReleaseIdleChains())
 }

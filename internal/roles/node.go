@@ -241,6 +241,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(),
 		BrokenLinks: node.monitor.ListBrokenLinks(), IsStopping: node.isStopping.Load(),
 	}
+	report.TeamUsage = environment.TeamUsage.BuildReport(poll.Teams.AcknowledgedSequence, environment.Scheduler.Uptime())
 	if node.describeProcess != nil {
 		report.PID, report.GoroutineCount = node.describeProcess()
 	}

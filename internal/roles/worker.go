@@ -38,6 +38,7 @@ type timedSnapshot struct {
 type worker struct {
 	node      *Node
 	rules     *ruleset.Cache
+	teams     ruleset.TeamsCache
 	reducer   *reduce.Reducer
 	objects   *object.Maintainer
 	latest    atomic.Pointer[timedSnapshot]
@@ -68,7 +69,7 @@ func startWorker(node *Node) *worker {
 	role.startPartitionTask("discard lost data", 0, func(snapshot *state.Snapshot) error {
 		return errors.Join(discard.Advance(environment, snapshot), backup.AdvanceRestore(environment, snapshot))
 	})
-	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
+	role.startTask("load rules", role.loadRulesAndTeams)
 	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)
 	role.startPartitionTask("archive rules", 0, ruleset.NewArchiver(environment, node.objects).Advance)
 	role.budgets = rawbudget.NewChecker(environment, role.rules, node.limits.RawBudget, node.queries.ApplyRules)
@@ -89,6 +90,15 @@ func startWorker(node *Node) *worker {
 	role.startCoordinator()
 	role.startDispatch()
 	return role
+}
+
+func (worker *worker) loadRulesAndTeams(snapshot *state.Snapshot) error {
+	environment := worker.node.environment
+	set, err := worker.teams.Read(environment.Meta, snapshot.Schedule)
+	if err == nil {
+		environment.TeamUsage.SetTeams(set)
+	}
+	return errors.Join(err, worker.rules.Load(snapshot.Schedule.Activations))
 }
 
 func (worker *worker) startLargeRuleTasks() {

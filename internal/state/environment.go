@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/packed"
+	"github.com/spanfold/spanfold/internal/teams/usage"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -28,6 +29,7 @@ type Environment struct {
 	View      LatestView
 	Clock     ClusterClock
 	StepTimes steptime.Recorder
+	TeamUsage usage.Meter
 	// MinRelayedNodeCount, unless 0, replaces defaultMinRelayedNodeCount.
 	MinRelayedNodeCount int
 	// RegisteredVersion was active when the process registered.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/teams/quota"
 )
 
 // ProgressTimeout is how long a node that answers heartbeats may make no progress before it counts as dead.
@@ -32,6 +33,8 @@ type Poll struct {
 	StoredRevision meta.Revision `json:"stored_revision,omitempty"`
 	// DefersCopies tells a replica to finalize its frozen streams without copying their backlogs to the workers.
 	DefersCopies bool `json:"defers_copies,omitempty"`
+	// Teams has the admission ratios of the quotas, and acknowledges Report.TeamUsage.
+	Teams quota.Directive `json:"teams,omitzero"`
 }
 
 // StreamDirective tells a replica or a reducer what to do with a stream.
@@ -138,6 +141,8 @@ type Report struct {
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
 	// RequestDelays counts the requests since the previous poll, unless there is a ClockStep.
 	RequestDelays RequestDelays `json:"request_delays,omitzero"`
+	// TeamUsage is the result of usage.Meter.BuildReport, until the coordinator has read it.
+	TeamUsage []byte `json:"team_usage,omitempty"`
 	// BrokenLinks holds the call targets that do not answer this node's heartbeats.
 	BrokenLinks []string `json:"broken_links,omitempty"`
 	Problems    []string `json:"problems,omitempty"`

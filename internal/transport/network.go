@@ -60,6 +60,7 @@ const (
 	MethodRelayPolls
 	MethodAwaitAnswers
 	MethodGetStepDelays
+	MethodGetTeamUsage
 	methodCount
 )
 
@@ -99,6 +100,7 @@ var methodNames = [methodCount]string{
 
 	MethodFinalizeLargeWindow: "finalize_large_window",
 	MethodConfirmNodes:        "confirm_nodes",
+	MethodGetTeamUsage:        "get_team_usage",
 	MethodGetStepDelays:       "get_step_delays",
 
 	MethodCommitBatched:      "commit_batched",

@@ -27,6 +27,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/cut/placement"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams/usage"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -48,6 +49,7 @@ type Coordinator struct {
 	// reports holds the latest answer of each node while this worker is the coordinator.
 	reports      atomic.Pointer[map[string]*state.Report]
 	oldestAnswer atomic.Pointer[oldestAnswer]
+	teamLedger   atomic.Pointer[usage.Ledger]
 
 	election     election
 	term         *term // Nil while another worker is the coordinator.
@@ -64,6 +66,7 @@ func NewCoordinator(environment *state.Environment, heartbeats polling.Heartbeat
 		return nil, errNotCoordinator
 	})
 	transport.HandleJSON(environment.Network, transport.MethodAwaitAnswers, coordinator.awaitAnswers)
+	transport.HandleJSON(environment.Network, transport.MethodGetTeamUsage, coordinator.summarizeTeamUsage)
 	placement.ServeProbes(environment)
 	polling.ServeRelayedPolls(environment, heartbeats)
 	return coordinator
@@ -107,6 +110,8 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 		environment.Logger.Info("becoming the coordinator", "previous", snapshot.Coordinator.Leader.ID)
 	}
 	poll := coordinator.term.pollNodes(snapshot, startTime)
+	coordinator.term.observeTeamUsage(environment, snapshot, poll)
+	coordinator.teamLedger.Store(coordinator.term.quotas.Ledger)
 	coordinator.reports.Store(&poll.LastReports)
 	coordinator.oldestAnswer.Store(&oldestAnswer{snapshot.Nodes, poll.OldestNodeID, poll.OldestStartTime})
 	if coordinator.term.reachability.IsIsolated(snapshot, poll) {
@@ -150,5 +155,6 @@ func (coordinator *Coordinator) commitTick(snapshot *state.Snapshot, poll *polli
 func (coordinator *Coordinator) endTerm() {
 	coordinator.term = nil
 	coordinator.reports.Store(nil)
+	coordinator.teamLedger.Store(nil)
 	coordinator.oldestAnswer.Store(nil)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams/quota"
 )
 
 // term is the memory of one worker while it is the coordinator.
@@ -20,6 +21,7 @@ type term struct {
 	reachability  *placement.Reachability
 	placer        *placement.Placer
 	director      *flushing.Director
+	quotas        *quota.Allocator
 }
 
 // newTerm continues from the snapshot's latest cut, which had ended by the process uptime observedAt.
@@ -29,11 +31,12 @@ func newTerm(environment *state.Environment, heartbeats polling.Heartbeats, snap
 		startRevision: record.Revision, poller: polling.NewPoller(environment, heartbeats, record, observedAt),
 		reachability: placement.NewReachability(environment, heartbeats), placer: placement.NewPlacer(),
 		director: flushing.NewDirector(&polling.Result{Unreachable: record.Unreachable}),
+		quotas:   quota.NewAllocator(environment.Scheduler.Uptime()),
 	}
 }
 
 func (term *term) sendPolls(snapshot *state.Snapshot, startTime time.Duration) *polling.Round {
-	return term.poller.SendPolls(snapshot, startTime, ruleset.BuildPollView(snapshot), term.director.BuildPolls(snapshot))
+	return term.poller.SendPolls(snapshot, startTime, ruleset.BuildPollView(snapshot), term.addTeamDirectives(snapshot, term.director.BuildPolls(snapshot)))
 }
 
 func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *polling.Result {

@@ -27,6 +27,8 @@ type cursorBatch struct {
 	Cursor state.StoreCursor
 	// planned is nil unless the partition is hot.
 	planned *plannedBuild
+	// blockBytes is the size of the batch's trace block, or 0.
+	blockBytes int
 }
 
 // offerMark is an earlier offer, which covered the outputs up to revision.
@@ -56,7 +58,7 @@ func (partition *Partition) beginBatch(snapshot *state.Snapshot) (*cursorBatch, 
 	if len(batch.Outputs) < len(outputs) {
 		partition.applyMarks(&cursor, outputs[len(batch.Outputs)].Revision)
 	}
-	return &cursorBatch{batch, cursor, planned}, err
+	return &cursorBatch{Batch: batch, Cursor: cursor, planned: planned}, err
 }
 
 // findMaxBlockBytes returns the size of the items that are expected to fit in a run.

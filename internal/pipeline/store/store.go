@@ -68,7 +68,11 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if err := partition.addRejections(batch); err != nil {
 		return err
 	}
-	return batch.CommitCursor(batch.Cursor)
+	if err := batch.CommitCursor(batch.Cursor); err != nil {
+		return err
+	}
+	partition.Environment.TeamUsage.AddBlock(batch.blockBytes)
+	return nil
 }
 
 func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coordinator, previous *state.StoreCursor) error {
@@ -100,6 +104,7 @@ func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coor
 	if built.IsPartial {
 		batch.stopInOutput(previous, outputIndex, built.ItemBytes)
 	}
+	batch.blockBytes = len(built.Block)
 	_, err = batch.AddObject(state.CollectionBlocks.SelectPartition(partition.Partition), built.Block, contents)
 	return err
 }

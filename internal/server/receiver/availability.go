@@ -38,7 +38,7 @@ func (r *Receiver) finishRequest(err error) (endsConnection bool) {
 // while the node is otlp.Accepting, such as append timeouts, because an SDK makes only two or three attempts.
 func (r *Receiver) markNodeRefusal(sinkErr error) error {
 	isFinal := sinkErr == nil || errors.Is(sinkErr, otlp.ErrMalformed) || errors.Is(sinkErr, otlp.ErrRejected)
-	if isFinal || r.getAvailability() == otlp.ClusterRefusing {
+	if isFinal || errors.Is(sinkErr, otlp.ErrQuotaExceeded) || r.getAvailability() == otlp.ClusterRefusing {
 		return sinkErr
 	}
 	return nodeRefusalError{sinkErr}

@@ -17,10 +17,11 @@ const (
 	failureOverloaded
 	failureInterrupted
 	failureRefused
+	failureQuota
 	failureReasonCount
 )
 
-var failureReasons = [failureReasonCount]string{"unauthorized", "too_large", "malformed", "overloaded", "interrupted", "refused"}
+var failureReasons = [failureReasonCount]string{"unauthorized", "too_large", "malformed", "overloaded", "interrupted", "refused", "quota"}
 
 // failureCounts counts the requests that failed as a whole. A successful request does not access it.
 type failureCounts [failureReasonCount]atomic.Int64
@@ -35,6 +36,8 @@ func (counts *failureCounts) countError(err error) error {
 		counts[failureTooLarge].Add(1)
 	case errors.Is(err, otlp.ErrMalformed), errors.Is(err, errUnsupportedMedia):
 		counts[failureMalformed].Add(1)
+	case errors.Is(err, otlp.ErrQuotaExceeded):
+		counts[failureQuota].Add(1)
 	case errors.Is(err, errOverloaded):
 		counts[failureOverloaded].Add(1)
 	case errors.As(err, new(readError)):

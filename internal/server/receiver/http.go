@@ -131,7 +131,7 @@ var httpLoadShedResponses = sync.OnceValue(func() map[bool]response {
 func (call *httpCall) encodeFailure(err error) response {
 	reply := call.encodeStatus(classifyError(err))
 	switch reply.statusCode {
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		retryAfter := hpack.HeaderField{Name: "Retry-After", Value: strconv.Itoa(retryDelaySeconds)}
 		reply.fields = append(reply.fields, retryAfter)
 	case http.StatusUnauthorized:

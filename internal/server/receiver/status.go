@@ -38,12 +38,15 @@ func classifyError(err error) (rpcStatus *status.Status, httpStatusCode int) {
 	case errors.Is(err, otlp.ErrMalformed), errors.Is(err, otlp.ErrRejected):
 		return newStatus(codes.InvalidArgument, err.Error()), http.StatusBadRequest
 	}
-	rpcStatus = newStatus(codes.Unavailable, err.Error())
+	rpcStatus, httpStatusCode = newStatus(codes.Unavailable, err.Error()), http.StatusServiceUnavailable
+	if errors.Is(err, otlp.ErrQuotaExceeded) { // A balancer may eject a node for 503, which would affect the other teams.
+		rpcStatus, httpStatusCode = newStatus(codes.ResourceExhausted, err.Error()), http.StatusTooManyRequests
+	}
 	retryInfo := &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelaySeconds * time.Second)}
 	if detailedStatus, err := rpcStatus.WithDetails(retryInfo); err == nil {
 		rpcStatus = detailedStatus
 	}
-	return rpcStatus, http.StatusServiceUnavailable
+	return rpcStatus, httpStatusCode
 }
 
 // newStatus shortens message, which may quote the request, and replaces its invalid UTF-8, which protobuf cannot
