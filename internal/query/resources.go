@@ -65,6 +65,7 @@ func (service *Service) startResultServers() {
 		service.serveWorkerCalls(transport.MethodMeasureRows, service.usage.handleCall)
 		prober := &nodeProber{environment: environment, roundLock: platform.NewLock(environment.Scheduler)}
 		transport.HandleJSON(environment.Network, transport.MethodConfirmNodes, prober.confirmNodes)
+		transport.HandleJSON(environment.Network, transport.MethodRelayProbes, prober.relayProbes)
 	}
 }
 

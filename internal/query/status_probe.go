@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,28 +26,26 @@ const (
 	probeIntervalPerNode = 100 * time.Microsecond
 	// delegatedProbeTimeout covers the round in progress and the caller's own.
 	delegatedProbeTimeout = 3 * statusProbeTimeout
+	// relayedProbeTimeout lets a relay name the collector that has timed out.
+	relayedProbeTimeout = statusProbeTimeout + 500*time.Millisecond
 )
 
 // confirmRedundancy clears status.Redundant unless the registered process of each node replies now. The
 // coordinator's reports are from its previous poll, so they still list a node that failed before the request.
 func confirmRedundancy(environment *state.Environment, status *api.Status, snapshot *state.Snapshot) {
 	if len(snapshot.Nodes) >= minDelegatedNodeCount {
-		method := transport.MethodConfirmNodes
-		if environment.RelaysPolls(snapshot) { // No node has a connection to each, so the next polls are the probes.
-			method = transport.MethodAwaitAnswers
-		}
-		hash, err := transport.CallJSON[uint64](getProbeNetwork(environment), snapshot.Coordinator.Leader.FormatTarget(), method, delegatedProbeTimeout, struct{}{})
+		hash, err := transport.CallJSON[uint64](getProbeNetwork(environment), snapshot.Coordinator.Leader.FormatTarget(), transport.MethodConfirmNodes, delegatedProbeTimeout, struct{}{})
 		if err == nil && hash == state.HashProcesses(snapshot.Nodes) {
 			return
 		}
-		if _, hasProbed := errors.AsType[*transport.RemoteError](err); hasProbed || method == transport.MethodAwaitAnswers {
+		if _, hasProbed := errors.AsType[*transport.RemoteError](err); hasProbed || environment.RelaysPolls(snapshot) {
 			err = cmp.Or(err, errors.New("a node has just joined, restarted or left"))
 			status.Redundant = false
 			addProblem(status, err.Error(), "if this lasts, check that the node runs, and that "+snapshot.Coordinator.Leader.ID+" can reach it")
 			return
 		}
 	}
-	if err := probeNodes(environment, snapshot.Nodes); err != nil {
+	if err := probeNodes(environment, listProbes(snapshot.Nodes)); err != nil {
 		status.Redundant = false
 		addProblem(status, err.Error(), "if this lasts, check that the node runs, and that "+environment.Self.ID+" can reach it")
 	}
@@ -61,13 +60,51 @@ func getProbeNetwork(environment *state.Environment) transport.Network {
 	return environment.Network
 }
 
-func probeNodes(environment *state.Environment, nodes []*state.Node) error {
+// nodeProbe confirms a process, and through it the Relayed ones.
+type nodeProbe struct {
+	Process state.Process `json:"process"`
+	Relayed []nodeProbe   `json:"relayed,omitempty"`
+}
+
+func listProbes(nodes []*state.Node) []nodeProbe {
+	probes := make([]nodeProbe, len(nodes))
+	for index, node := range nodes {
+		probes[index].Process = node.Process
+	}
+	return probes
+}
+
+// planProbes lets the workers probe the collectors if the coordinator has no connections to those. A collector's combiner
+// has one, because it fetches the digests.
+func planProbes(environment *state.Environment, snapshot *state.Snapshot) []nodeProbe {
+	probes := listProbes(slices.DeleteFunc(slices.Clone(snapshot.Nodes), (*state.Node).IsOnlyCollector))
+	var workerIDs []string
+	relays := map[string]*nodeProbe{}
+	for index := range probes {
+		if id := probes[index].Process.ID; snapshot.FindNode(id).HasRole(state.RoleWorker) {
+			workerIDs, relays[id] = append(workerIDs, id), &probes[index]
+		}
+	}
+	if !environment.RelaysPolls(snapshot) || len(workerIDs) == 0 {
+		return listProbes(snapshot.Nodes)
+	}
+	combiners := snapshot.AssignCombiners()
+	for index, node := range snapshot.Nodes {
+		if node.IsOnlyCollector() {
+			relay := relays[cmp.Or(combiners[node.ID], workerIDs[index%len(workerIDs)])]
+			relay.Relayed = append(relay.Relayed, nodeProbe{Process: node.Process})
+		}
+	}
+	return probes
+}
+
+func probeNodes(environment *state.Environment, probes []nodeProbe) error {
 	var hasFailed atomic.Bool // One failure decides the result, so the timeouts of many nodes do not add up.
-	return platform.RunParallel(environment.Scheduler, len(nodes), statusProbeConcurrency, func(index int) error {
+	return platform.RunParallel(environment.Scheduler, len(probes), statusProbeConcurrency, func(index int) error {
 		if hasFailed.Load() {
 			return nil
 		}
-		err := probeProcess(getProbeNetwork(environment), nodes[index])
+		err := probeProcess(getProbeNetwork(environment), probes[index])
 		if err != nil {
 			hasFailed.Store(true)
 		}
@@ -75,9 +112,16 @@ func probeNodes(environment *state.Environment, nodes []*state.Node) error {
 	})
 }
 
-// probeProcess fails unless the process at the address of node is the registered one.
-func probeProcess(network transport.Network, node *state.Node) error {
-	running, err := transport.CallJSON[state.Process](network, node.FormatTarget(), transport.MethodGetProcess, statusProbeTimeout, struct{}{})
+// probeProcess fails unless the process at each address of probe is the registered one.
+func probeProcess(network transport.Network, probe nodeProbe) error {
+	node, method, timeout, request := probe.Process, transport.MethodGetProcess, statusProbeTimeout, any(struct{}{})
+	if len(probe.Relayed) > 0 {
+		method, timeout, request = transport.MethodRelayProbes, relayedProbeTimeout, probe.Relayed
+	}
+	running, err := transport.CallJSON[state.Process](network, node.FormatTarget(), method, timeout, request)
+	if _, hasProbed := errors.AsType[*transport.RemoteError](err); hasProbed && len(probe.Relayed) > 0 {
+		return fmt.Errorf("through %s: %w", node.ID, err)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: failed the probe of this status request: %w", node.ID, err)
 	}
@@ -105,6 +149,11 @@ type probeRound struct {
 	err        error
 }
 
+// relayProbes serves transport.MethodRelayProbes. It returns this node's process if all probes succeed.
+func (prober *nodeProber) relayProbes(probes []nodeProbe) (state.Process, error) {
+	return prober.environment.Self.Process, probeNodes(prober.environment, probes)
+}
+
 // confirmNodes returns the state.HashProcesses of the nodes, if they have all replied. It returns 0 before the first snapshot.
 func (prober *nodeProber) confirmNodes(struct{}) (uint64, error) {
 	prober.mutex.Lock()
@@ -122,7 +171,7 @@ func (prober *nodeProber) confirmNodes(struct{}) (uint64, error) {
 		prober.mutex.Unlock()
 		if snapshot, _ := prober.environment.Follower.GetLatest(); snapshot != nil {
 			prober.nextStartTime = scheduler.Uptime() + time.Duration(len(snapshot.Nodes))*probeIntervalPerNode
-			round.hash, round.err = state.HashProcesses(snapshot.Nodes), probeNodes(prober.environment, snapshot.Nodes)
+			round.hash, round.err = state.HashProcesses(snapshot.Nodes), probeNodes(prober.environment, planProbes(prober.environment, snapshot))
 		}
 	}
 	return round.hash, round.err

@@ -58,7 +58,7 @@ const (
 	MethodEstimateFilters
 	MethodQueryMetrics
 	MethodRelayPolls
-	MethodAwaitAnswers
+	MethodRelayProbes
 	MethodGetStepDelays
 	MethodGetTeamUsage
 	methodCount
@@ -105,7 +105,7 @@ var methodNames = [methodCount]string{
 
 	MethodCommitBatched:      "commit_batched",
 	MethodRelayPolls:         "relay_polls",
-	MethodAwaitAnswers:       "await_answers",
+	MethodRelayProbes:        "relay_probes",
 	MethodPlanDeregistration: "plan_deregistration",
 
 	MethodGetDigestChunk: "get_digest_chunk",

@@ -11,15 +11,18 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
+// maxConfirmationDuration is less than a wait for the next polls would take.
+const maxConfirmationDuration = 200 * time.Millisecond
+
 func TestCoordinatorProbesNodesOfLargeCluster(t *testing.T) {
-	checkConfirmation(t, 30, transport.MethodConfirmNodes, ": failed the probe")
+	checkConfirmation(t, 30, 0)
 }
 
-func TestRelayedPollsConfirmNodesForStatus(t *testing.T) {
-	checkConfirmation(t, minRelayedNodeCount, transport.MethodAwaitAnswers, " has answered no poll")
+func TestWorkersRelayProbesOfStatus(t *testing.T) {
+	checkConfirmation(t, minRelayedNodeCount, 3)
 }
 
-func checkConfirmation(t *testing.T, collectorCount int, method transport.Method, expectedProblem string) {
+func checkConfirmation(t *testing.T, collectorCount, expectedRelayCount int) {
 	t.Helper()
 	t.Parallel()
 	runIdleCluster(t, 3, func(run *loadedCluster) {
@@ -29,14 +32,19 @@ func checkConfirmation(t *testing.T, collectorCount int, method transport.Method
 		run.sleep(10 * time.Second)
 		run.waitUntil(time.Minute, run.checkRedundant)
 		run.network.Traffic = map[string]simulation.Traffic{}
+		startTime := run.Elapsed()
 		status, err := run.getQueryService().GetConfirmedStatus(context.Background())
-		if traffic := run.network.Traffic[method.String()]; err != nil || !status.Redundant || traffic.CallCount != 1 {
+		if traffic := run.network.Traffic[transport.MethodConfirmNodes.String()]; err != nil || !status.Redundant || traffic.CallCount != 1 {
 			t.Errorf("redundant=%t error=%v traffic=%+v, expected a confirmation by the coordinator", status.Redundant, err, traffic)
+		}
+		duration, relayCount := run.Elapsed()-startTime, run.network.Traffic[transport.MethodRelayProbes.String()].CallCount
+		if duration > maxConfirmationDuration || relayCount != expectedRelayCount {
+			t.Errorf("duration=%s relayCount=%d, expected at most %s and %d", duration, relayCount, maxConfirmationDuration, expectedRelayCount)
 		}
 		target := run.machines[len(run.machines)-1]
 		target.killNode()
 		status, err = run.getQueryService().GetConfirmedStatus(context.Background())
-		if err != nil || status.Redundant || !strings.Contains(strings.Join(status.Problems, "\n"), target.id+expectedProblem) {
+		if err != nil || status.Redundant || !strings.Contains(strings.Join(status.Problems, "\n"), target.id+": failed the probe") {
 			t.Errorf("redundant=%t problems=%q error=%v, expected the failed probe of %s", status.Redundant, status.Problems, err, target.id)
 		}
 	})

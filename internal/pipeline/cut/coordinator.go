@@ -47,9 +47,8 @@ var errNotCoordinator = errors.New("this worker is not the coordinator")
 type Coordinator struct {
 	environment *state.Environment
 	// reports holds the latest answer of each node while this worker is the coordinator.
-	reports      atomic.Pointer[map[string]*state.Report]
-	oldestAnswer atomic.Pointer[oldestAnswer]
-	teamLedger   atomic.Pointer[usage.Ledger]
+	reports    atomic.Pointer[map[string]*state.Report]
+	teamLedger atomic.Pointer[usage.Ledger]
 
 	election     election
 	term         *term // Nil while another worker is the coordinator.
@@ -61,15 +60,24 @@ func NewCoordinator(environment *state.Environment, heartbeats polling.Heartbeat
 	coordinator := &Coordinator{environment: environment, election: election{self: &environment.Self, heartbeats: heartbeats}}
 	transport.HandleJSON(environment.Network, transport.MethodGetNodeReports, func(struct{}) (map[string]*state.Report, error) {
 		if reports := coordinator.reports.Load(); reports != nil {
-			return *reports, nil
+			return omitStreams(*reports), nil
 		}
 		return nil, errNotCoordinator
 	})
-	transport.HandleJSON(environment.Network, transport.MethodAwaitAnswers, coordinator.awaitAnswers)
 	transport.HandleJSON(environment.Network, transport.MethodGetTeamUsage, coordinator.summarizeTeamUsage)
 	placement.ServeProbes(environment)
 	polling.ServeRelayedPolls(environment, heartbeats)
 	return coordinator
+}
+
+// omitStreams returns copies of reports without the streams, which status does not read.
+func omitStreams(reports map[string]*state.Report) map[string]*state.Report {
+	copies := make(map[string]*state.Report, len(reports))
+	for id, report := range reports {
+		copies[id] = new(*report)
+		copies[id].Streams = nil
+	}
+	return copies
 }
 
 // RunTick waits for the next tick and commits its cut, if this worker is the coordinator or should become it.
@@ -113,7 +121,6 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 	coordinator.term.observeTeamUsage(environment, snapshot, poll)
 	coordinator.teamLedger.Store(coordinator.term.quotas.Ledger)
 	coordinator.reports.Store(&poll.LastReports)
-	coordinator.oldestAnswer.Store(&oldestAnswer{snapshot.Nodes, poll.OldestNodeID, poll.OldestStartTime})
 	if coordinator.term.reachability.IsIsolated(snapshot, poll) {
 		election.resignRole(environment, snapshot)
 		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
@@ -156,5 +163,4 @@ func (coordinator *Coordinator) endTerm() {
 	coordinator.term = nil
 	coordinator.reports.Store(nil)
 	coordinator.teamLedger.Store(nil)
-	coordinator.oldestAnswer.Store(nil)
 }

@@ -112,13 +112,6 @@ func (node *nodeState) updateLiveness(liveness transport.Liveness) {
 
 func (node *nodeState) fillResult(result *Result, id string) {
 	result.SilentTicks[id] = node.silentTickCount
-	var startTime time.Duration
-	if node.latest.round != nil {
-		startTime = node.latest.round.startTime
-	}
-	if result.OldestNodeID == "" || startTime < result.OldestStartTime {
-		result.OldestNodeID, result.OldestStartTime = id, startTime
-	}
 	switch report := node.latest.Report; {
 	case node.isUnreachable:
 		result.Unreachable = append(result.Unreachable, id)

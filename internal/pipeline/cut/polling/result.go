@@ -32,9 +32,6 @@ type Result struct {
 	// Unreachable is the next Coordinator.Unreachable. Failed holds the reachable nodes that cannot do their work.
 	Unreachable, Failed []string
 	AbsentCount         int
-	// OldestNodeID is the node whose latest answer is the oldest. That poll began at the process uptime OldestStartTime, or 0.
-	OldestNodeID    string
-	OldestStartTime time.Duration
 	// ExcludedNode gets no partitions, and with ExcludesStreams no streams.
 	ExcludedNode    string
 	ExcludesStreams bool
