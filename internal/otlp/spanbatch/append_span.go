@@ -37,9 +37,14 @@ func (batch *Batch) ValidateAndAppendSpan(span *otlp.Span) error {
 		batch.setEnvelope(span.Envelope)
 	}
 	scratch.fieldCount, scratch.columnHash = 0, uint64(span.StatusCode)
-	batch.addFixedFields(span)
+	nameKey := computeKey(uint32(ColumnName), span.Name)
+	hasColumns := len(span.Attributes) <= MaxAttributeCount && batch.ColumnCount() < maxColumnCount
+	if hasColumns {
+		batch.prefetchFields(span.Attributes, nameKey)
+	}
+	batch.addFixedFields(span, nameKey)
 	fixedCount, fixedHash := scratch.fieldCount, scratch.columnHash
-	if len(span.Attributes) <= MaxAttributeCount && batch.ColumnCount() < maxColumnCount {
+	if hasColumns {
 		if len(span.Attributes) > 1 {
 			batch.addField(ColumnAttributeOrder, 0) // finishRow sets the code.
 		}
@@ -99,9 +104,13 @@ func (batch *Batch) addRepeatedField(column ColumnID, number protowire.Number, m
 	batch.addNonemptyField(column, value)
 }
 
-func (batch *Batch) addFixedFields(span *otlp.Span) {
+func (batch *Batch) addFixedFields(span *otlp.Span, nameKey stringKey) {
 	batch.addField(ColumnScope, batch.scratch.scope)
-	batch.addNonemptyField(ColumnName, span.Name)
+	if len(span.Name) > 0 && batch.isIndexed(ColumnName) {
+		batch.addField(ColumnName, batch.addIndexedValue(ColumnName, span.Name, nameKey))
+	} else {
+		batch.addNonemptyField(ColumnName, span.Name)
+	}
 	if span.Status != nil {
 		batch.addField(ColumnStatus, batch.AddValue(ColumnStatus, span.Status))
 	}
@@ -148,16 +157,13 @@ func (batch *Batch) finishRow(span *otlp.Span) bool {
 		scratch.value = packOrder(scratch.value[:0], fieldIndexes[fixedCount:scratch.fieldCount], fixedCount)
 		scratch.codes[fixedCount-1] = batch.AddValue(ColumnAttributeOrder, scratch.value)
 	}
-	firstCode := len(batch.codes)
-	batch.codes = slices.Grow(batch.codes, int(scratch.fieldCount))[:firstCode+int(scratch.fieldCount)]
-	for index, codes := 0, batch.codes[firstCode:]; index < len(codes); index++ {
+	row := batch.extendRows()
+	row.TraceID, row.SpanID, row.ParentSpanID, row.Kind = span.TraceID, span.SpanID, span.ParentSpanID, span.Kind
+	row.StartUnixNanos, row.EndUnixNanos = span.StartUnixNanos, span.EndUnixNanos
+	row.Shape, row.Resource, row.firstCode = shapeID, scratch.resource, uint32(len(batch.codes))
+	for index, codes := 0, batch.extendCodes(int(scratch.fieldCount)); index < len(codes); index++ {
 		codes[index] = scratch.codes[fieldIndexes[uint8(index)]]
 	}
-	batch.Rows = append(batch.Rows, Row{
-		TraceID: span.TraceID, SpanID: span.SpanID, ParentSpanID: span.ParentSpanID, Kind: span.Kind,
-		StartUnixNanos: span.StartUnixNanos, EndUnixNanos: span.EndUnixNanos,
-		Shape: shapeID, Resource: scratch.resource, firstCode: uint32(firstCode),
-	})
 	return true
 }
 

@@ -128,18 +128,28 @@ func (set *attributeSet) measureSize() int {
 	return 2 * int(unsafe.Sizeof(attributeSlot{})) * set.count
 }
 
-// addAttributeFields adds a field for each attribute. It validates the new ones, and reports false for a malformed one.
-func (batch *Batch) addAttributeFields(attributes [][]byte) bool {
+// prefetchFields hashes attributes, and loads what their lookups and that of nameKey need into the CPU cache: a slot,
+// and the text that it refers to. No branch depends on those loads, so their cache misses overlap.
+func (batch *Batch) prefetchFields(attributes [][]byte, nameKey stringKey) {
 	set, hashes := &batch.knownAttributes, batch.scratch.hashes[:len(attributes)]
 	set.reserveSlots(len(attributes))
 	hashAttributes(hashes, attributes)
-	// No branch depends on these loads, so their cache misses overlap.
-	var prefetched uint32
+	batch.values.prefetchEntries([]stringKey{nameKey})
+	// The arena is not empty, because it has the span's resource.
+	slots, arena, sum := set.slots, batch.values.arena, uint32(0)
+	mask, lastOffset := uint32(len(slots)-1), uint32(len(arena)-1)
 	for _, hash := range hashes {
-		prefetched += set.slots[hash&uint32(len(set.slots)-1)].hash
+		slot := &slots[hash&mask]
+		sum += uint32(arena[min(slot.start, lastOffset)] + arena[min(slot.start+slot.length, lastOffset)])
 	}
-	batch.values.prefetchSink += prefetched
-	for index, hash := range hashes {
+	batch.values.prefetchSink += sum
+}
+
+// addAttributeFields follows prefetchFields, and adds a field for each attribute. It validates the new ones, and
+// reports false for a malformed one.
+func (batch *Batch) addAttributeFields(attributes [][]byte) bool {
+	set := &batch.knownAttributes
+	for index, hash := range batch.scratch.hashes[:len(attributes)] {
 		slot := set.findSlot(attributes[index], hash, batch.values.arena)
 		if slot.column == 0 && !batch.addAttribute(slot, attributes[index], hash) {
 			return false

@@ -9,7 +9,11 @@
 // attributes. Its bytes may differ, for example in the order of its fields. A parent ID of zeros is restored as absent.
 package spanbatch
 
-import "github.com/spanfold/spanfold/internal/otlp"
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+)
 
 // Code numbers the values of one Batch from 0, over all columns. Equal codes mean equal values of the same column.
 // The converse holds unless a code is a literal.
@@ -99,9 +103,30 @@ func (batch *Batch) GetCodes(row *Row) []Code {
 
 // AddRow appends row with a copy of codes, which must have one code for each column of row.Shape.
 func (batch *Batch) AddRow(row *Row, codes []Code) {
-	batch.Rows = append(batch.Rows, *row)
-	batch.Rows[len(batch.Rows)-1].firstCode = uint32(len(batch.codes))
-	batch.codes = append(batch.codes, codes...)
+	added := batch.extendRows()
+	*added = *row
+	added.firstCode, batch.codes = uint32(len(batch.codes)), append(batch.codes, codes...)
+}
+
+// extendRows appends a row with arbitrary contents. Setting its fields in place is faster than appending a literal,
+// whose copy must wait for the stores that have built it.
+func (batch *Batch) extendRows() *Row {
+	count := len(batch.Rows)
+	if count == cap(batch.Rows) {
+		batch.Rows = slices.Grow(batch.Rows, 1)
+	}
+	batch.Rows = batch.Rows[:count+1]
+	return &batch.Rows[count]
+}
+
+// extendCodes appends count arbitrary codes.
+func (batch *Batch) extendCodes(count int) []Code {
+	start := len(batch.codes)
+	if start+count > cap(batch.codes) {
+		batch.codes = slices.Grow(batch.codes, count)
+	}
+	batch.codes = batch.codes[:start+count]
+	return batch.codes[start:]
 }
 
 // AddValue returns a code for value in column. It copies a new value.
@@ -109,7 +134,7 @@ func (batch *Batch) AddValue(column ColumnID, value []byte) Code {
 	if !batch.isIndexed(column) {
 		return batch.addLiteral(column, value)
 	}
-	return batch.addIndexedValue(column, value, hashString(uint32(column), value))
+	return batch.addIndexedValue(column, value, computeKey(uint32(column), value))
 }
 
 func (batch *Batch) isIndexed(column ColumnID) bool {
@@ -121,9 +146,9 @@ func (batch *Batch) addLiteral(column ColumnID, value []byte) Code {
 	return Code(batch.values.appendUnindexed(uint32(column)|literalFlag, value))
 }
 
-func (batch *Batch) addIndexedValue(column ColumnID, value []byte, hash uint32) Code {
+func (batch *Batch) addIndexedValue(column ColumnID, value []byte, key stringKey) Code {
 	credit := &batch.columnStates[column].credit
-	index, isInserted := batch.values.insertHashed(uint32(column), value, hash)
+	index, isInserted := batch.values.insertWithKey(uint32(column), value, key)
 	if isInserted {
 		*credit -= insertionCost
 	} else {

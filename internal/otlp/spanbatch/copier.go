@@ -12,10 +12,9 @@ type Copier struct {
 	source, target   *Batch
 	targetResetCount uint64
 	// codes and shapes map an ID in source to the ID in target plus 1, or to 0.
-	codes    []Code
-	shapes   []ShapeID
-	columns  []ColumnID
-	rowCodes []Code
+	codes   []Code
+	shapes  []ShapeID
+	columns []ColumnID
 }
 
 // resetTable returns a zeroed slice of the given length, which reuses the memory of table.
@@ -48,18 +47,19 @@ func (copier *Copier) Resume(source, target *Batch) {
 
 // CopyRow appends a row of the source to the target.
 func (copier *Copier) CopyRow(row *Row) {
-	copied := *row
-	copied.Shape, copied.Resource = copier.copyShape(row.Shape), copier.copyValue(ColumnResource, row.Resource)
-	columns, codes := copier.target.GetShape(copied.Shape).Columns, copier.rowCodes[:0]
-	for index, code := range copier.source.GetCodes(row) {
-		if number := copier.codes[code]; number != 0 {
-			codes = append(codes, number-1)
+	shape, resource := copier.copyShape(row.Shape), copier.copyValue(ColumnResource, row.Resource)
+	target, sourceCodes := copier.target, copier.source.GetCodes(row)
+	copied := target.extendRows()
+	*copied = *row
+	copied.Shape, copied.Resource, copied.firstCode = shape, resource, uint32(len(target.codes))
+	codes, numbers := target.extendCodes(len(sourceCodes)), copier.codes
+	for index, code := range sourceCodes {
+		if number := numbers[code]; number != 0 {
+			codes[index] = number - 1
 		} else {
-			codes = append(codes, copier.copyValue(columns[index], code))
+			codes[index] = copier.copyValue(target.shapes[shape].Columns[index], code)
 		}
 	}
-	copier.rowCodes = codes
-	copier.target.AddRow(&copied, codes)
 }
 
 func (copier *Copier) copyValue(targetColumn ColumnID, code Code) Code {

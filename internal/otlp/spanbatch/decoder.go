@@ -100,19 +100,19 @@ func (decoder *Decoder) readRows(batch *Batch, identities *codec.Decoder, firstR
 func (decoder *Decoder) addValues(rows []Row) {
 	batch, pending := decoder.batch, decoder.pendingValues
 	finalCodes, indexed := resetTable(decoder.finalCodes, len(pending)), decoder.indexedCodes[:0]
-	var hashes [prefetchCount]uint32
+	var keys [prefetchCount]stringKey
 	for index := range pending {
 		if added := &pending[index]; batch.isIndexed(added.column) {
-			hashes[len(indexed)], indexed = hashString(uint32(added.column), added.value), append(indexed, Code(index))
+			keys[len(indexed)], indexed = computeKey(uint32(added.column), added.value), append(indexed, Code(index))
 		} else {
 			finalCodes[index] = batch.addLiteral(added.column, added.value)
 		}
 		if len(indexed) < prefetchCount && index < len(pending)-1 {
 			continue
 		}
-		batch.values.prefetchEntries(hashes[:len(indexed)])
+		batch.values.prefetchEntries(keys[:len(indexed)])
 		for position, code := range indexed {
-			finalCodes[code] = batch.addIndexedValue(pending[code].column, pending[code].value, hashes[position])
+			finalCodes[code] = batch.addIndexedValue(pending[code].column, pending[code].value, keys[position])
 		}
 		indexed = indexed[:0]
 	}

@@ -41,7 +41,7 @@ func NewIngester(environment *state.Environment, appender *stream.Appender, chai
 	}
 	ingester.Statistics.setBounds()
 	ingester.refusals.maxAge = max(environment.Settings.Lateness, minRefusalMemory)
-	ingester.digesters.New = func() any { return &digester{settings: environment.Settings} }
+	ingester.digesters.New = func() any { return &digester{windowSeconds: environment.Settings.WindowSeconds()} }
 	return ingester
 }
 
@@ -76,7 +76,7 @@ func (result *admission) buildOutcome() (otlp.Outcome, error) {
 // digester is the reusable state of one pass over a request.
 type digester struct {
 	admission
-	settings      state.Settings
+	windowSeconds int64
 	scanner       otlp.Scanner
 	spans         *digest.Spans // Receives the valid spans.
 	keepProgram   *tracepolicy.Program
@@ -97,7 +97,7 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	}
 	endTime := int64(span.EndUnixNanos / 1e9)
 	digester.newestEndTime = max(digester.newestEndTime, endTime)
-	entry := digest.Admission{Window: digester.settings.AlignToWindow(endTime)}
+	entry := digest.Admission{Window: endTime - endTime%digester.windowSeconds}
 	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
 		digester.admittedCount++
 		digester.lowestWindow, digester.highestWindow = min(digester.lowestWindow, entry.Window), max(digester.highestWindow, entry.Window)
