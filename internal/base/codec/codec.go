@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 )
 
 // CRCTable selects CRC-32C, the checksum of every format.
@@ -64,13 +65,27 @@ func (decoder *Decoder) ReadVersion(oldest, newest uint8) uint8 {
 	return actual
 }
 
+// DecodeUvarint is binary.Uvarint without a branch on the size of a varint of up to 8 bytes, which is unpredictable.
+func DecodeUvarint(data []byte) (value uint64, size int) {
+	const continuationBits = 0x8080808080808080
+	if len(data) < 8 || binary.LittleEndian.Uint64(data)&continuationBits == continuationBits {
+		return binary.Uvarint(data)
+	}
+	value = binary.LittleEndian.Uint64(data)
+	lastBytes := ^value & continuationBits
+	value &= (lastBytes ^ (lastBytes - 1)) &^ continuationBits
+	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(lastBytes)/8 + 1
+}
+
 // ReadUvarint reads an unsigned varint.
 func (decoder *Decoder) ReadUvarint() uint64 {
 	if data := decoder.data; len(data) > 0 && data[0] < 0x80 {
 		decoder.data = data[1:]
 		return uint64(data[0])
 	}
-	value, size := binary.Uvarint(decoder.data)
+	value, size := DecodeUvarint(decoder.data)
 	if size <= 0 {
 		decoder.fail()
 		return 0

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/otlp"
 )
 
 // prefetchCount values are looked up together.
@@ -20,15 +19,8 @@ type Decoder struct {
 	batch                   *Batch
 	codes, values           codec.Decoder
 	codeBuffer, valueBuffer []byte
-	// Only an increment has symbols for its references, and masks that do not point to codes.
-	symbols *symbolReader
-	masks   *codec.Decoder
-	// columns holds the defined columns, and definedCodes the defined values by ColumnID, both in order of definition.
-	columns      []ColumnID
-	definedCodes [][]Code
-	shapeColumns []ColumnID
-	// Until addValues, the codes of the decoded rows are indexes in pendingValues, plus firstPendingCode.
-	firstPendingCode         Code
+	definitions
+	// Until addValues, the codes of the decoded rows are indexes in pendingValues.
 	pendingValues            []pendingValue
 	finalCodes, indexedCodes []Code
 	err                      error
@@ -49,10 +41,9 @@ func (decoder *Decoder) DecodeRows(batch *Batch, encoded []byte) error {
 func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectRows RowSelector) error {
 	sections := codec.NewDecoder(encoded)
 	sections.ExpectVersion(formatVersion)
-	identities := codec.NewDecoder(sections.ReadBytes())
+	identities := identityReader{data: sections.ReadBytes()}
 	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
 	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
-	decoder.masks = &decoder.codes
 	decoder.resetDefinitions()
 	firstRow, firstCode := len(batch.Rows), len(batch.codes)
 	err := cmp.Or(sections.Err(), decoder.readRows(batch, &identities, firstRow))
@@ -75,24 +66,16 @@ func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectR
 	return nil
 }
 
-func (decoder *Decoder) resetDefinitions() {
-	decoder.columns = decoder.columns[:0]
-	for column := range FixedColumnCount {
-		decoder.defineColumn(column)
-	}
-}
-
 // readRows appends a row to batch for each of identities. They may refer to the rows from firstRow on.
-func (decoder *Decoder) readRows(batch *Batch, identities *codec.Decoder, firstRow int) error {
+func (decoder *Decoder) readRows(batch *Batch, identities *identityReader, firstRow int) error {
 	decoder.batch, decoder.err = batch, nil
-	var state identityState
-	for identities.HasMore() && decoder.err == nil {
-		batch.Rows = append(batch.Rows, Row{firstCode: uint32(len(batch.codes))})
-		state.readRow(identities, &batch.Rows[len(batch.Rows)-1])
+	for identities.hasMore() && decoder.err == nil && decoder.codes.Err() == nil {
+		row := batch.extendRows()
+		row.firstCode = uint32(len(batch.codes))
+		identities.readRow(row)
 		decoder.readLastRow(batch.Rows[firstRow:])
-		decoder.err = cmp.Or(decoder.err, decoder.codes.Err())
 	}
-	return cmp.Or(identities.Err(), decoder.codes.Err(), decoder.masks.Err(), decoder.values.Err(), decoder.err)
+	return cmp.Or(identities.checkEnd(), decoder.codes.Err(), decoder.values.Err(), decoder.err)
 }
 
 // addValues adds the pending values to the batch, and gives rows their final codes. A lookup while decoding would wait
@@ -126,13 +109,6 @@ func (decoder *Decoder) addValues(rows []Row) {
 	decoder.finalCodes, decoder.indexedCodes = finalCodes, indexed
 }
 
-func (decoder *Decoder) defineColumn(column ColumnID) {
-	for len(decoder.definedCodes) <= int(column) {
-		decoder.definedCodes = append(decoder.definedCodes, nil)
-	}
-	decoder.columns, decoder.definedCodes[column] = append(decoder.columns, column), decoder.definedCodes[column][:0]
-}
-
 // readLastRow reads the resource, shape and codes of the last of rows. The others are decoded already.
 func (decoder *Decoder) readLastRow(rows []Row) {
 	batch, row, header := decoder.batch, &rows[len(rows)-1], decoder.codes.ReadUvarint()
@@ -154,7 +130,7 @@ func (decoder *Decoder) readLastRow(rows []Row) {
 	row.Shape, batch.codes = base.Shape, append(batch.codes, batch.GetCodes(base)...)
 	columns, codes := batch.shapes[row.Shape].Columns, batch.codes[row.firstCode:]
 	for start := 0; start < len(codes); start += maskBits {
-		for mask := decoder.masks.ReadUint8(); mask != 0; mask &= mask - 1 {
+		for mask := decoder.codes.ReadUint8(); mask != 0; mask &= mask - 1 {
 			index := start + bits.TrailingZeros8(mask)
 			if index >= len(codes) {
 				decoder.err = errInvalidReference
@@ -166,41 +142,20 @@ func (decoder *Decoder) readLastRow(rows []Row) {
 }
 
 func (decoder *Decoder) readFirstRowOfShape(row *Row) {
-	batch, statusCode, columns := decoder.batch, int32(decoder.codes.ReadVarint()), decoder.shapeColumns[:0]
-	for range decoder.codes.ReadUint8() {
-		ordinal := decoder.codes.ReadUvarint()
-		if ordinal == 0 {
-			valueType := otlp.ValueType(decoder.values.ReadUint8())
-			decoder.defineColumn(batch.AddColumn(Column{Key: decoder.values.ReadBytes(), Type: valueType}))
-			ordinal = uint64(len(decoder.columns))
-		}
-		if ordinal > uint64(len(decoder.columns)) {
-			decoder.err = errInvalidReference
-			return
-		}
-		columns = append(columns, decoder.columns[ordinal-1])
-	}
-	decoder.shapeColumns = columns
-	shape, isValid := batch.AddShape(columns, statusCode)
-	if !isValid {
+	batch, isValid := decoder.batch, false
+	if row.Shape, isValid = decoder.readShape(batch, &decoder.codes, &decoder.values); !isValid {
 		decoder.err = errInvalidReference
+		return
 	}
-	row.Shape = shape
-	for _, column := range columns {
+	for _, column := range batch.shapes[row.Shape].Columns {
 		batch.codes = append(batch.codes, decoder.readValue(column))
 	}
 }
 
 func (decoder *Decoder) readValue(column ColumnID) Code {
-	var token uint64
-	defined := &decoder.definedCodes[column]
-	if decoder.symbols != nil {
-		token = decoder.symbols.readToken(len(*defined))
-	} else {
-		token = decoder.codes.ReadUvarint()
-	}
+	token, defined := decoder.codes.ReadUvarint(), &decoder.definedCodes[column]
 	if token&1 != 0 {
-		code, value := decoder.firstPendingCode+Code(len(decoder.pendingValues)), decoder.values.ReadFixed(token>>1)
+		code, value := Code(len(decoder.pendingValues)), decoder.values.ReadFixed(token>>1)
 		decoder.pendingValues = append(decoder.pendingValues, pendingValue{value: value, column: column})
 		*defined = append(*defined, code)
 		return code

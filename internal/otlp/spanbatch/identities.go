@@ -79,54 +79,82 @@ func (state *identityState) appendSpanID(buffer []byte, id otlp.SpanID, flags *b
 	return binary.LittleEndian.AppendUint64(buffer, binary.LittleEndian.Uint64(id[:]))
 }
 
-// readRow sets the IDs, kind and times of row.
-func (state *identityState) readRow(input *codec.Decoder, row *Row) {
-	flags := input.ReadUint8()
-	row.Kind = int32(flags & kindMask)
-	if row.Kind == kindMask {
-		row.Kind = int32(input.ReadVarint())
-	}
-	switch flags & traceMask {
-	case traceIsPrevious:
-	case traceIsCached:
-		state.traceID = state.traceIDs[input.ReadUint8()]
-	default:
-		copy(state.traceID[:], input.ReadFixed(uint64(len(state.traceID))))
-		state.traceIDs[findSlot(state.traceID[:])] = state.traceID
-	}
-	row.SpanID = state.readSpanID(input, flags&spanIsCached != 0)
-	switch flags & parentMask {
-	case parentIsPrevious:
-	case parentIsAbsent:
-		state.parentSpanID = otlp.SpanID{}
-	default:
-		state.parentSpanID = state.readSpanID(input, flags&parentMask == parentIsCached)
-	}
-	state.startUnixNanos += uint64(input.ReadVarint())
-	row.TraceID, row.ParentSpanID = state.traceID, state.parentSpanID
-	row.StartUnixNanos, row.EndUnixNanos = state.startUnixNanos, state.startUnixNanos+input.ReadUvarint()
+// maxIdentityBytes is the size of a row's identity with the longest form of each field.
+const maxIdentityBytes = 1 + len(otlp.TraceID{}) + 2*len(otlp.SpanID{}) + 3*binary.MaxVarintLen64
+
+// identityReader reads an identity section.
+type identityReader struct {
+	identityState
+	data   []byte
+	offset int
+	// tail holds a copy of the last rows, so that each field can be loaded in its longest form.
+	tail [maxIdentityBytes]byte
 }
 
-func (state *identityState) readSpanID(input *codec.Decoder, isCached bool) (id otlp.SpanID) {
-	if isCached {
-		return state.spanIDs[input.ReadUint8()]
+func (reader *identityReader) hasMore() bool { return reader.offset < len(reader.data) }
+
+// checkEnd fails if a row has exceeded the section, or had an invalid varint.
+func (reader *identityReader) checkEnd() error {
+	if reader.offset > len(reader.data) {
+		return codec.ErrTruncated
 	}
-	binary.LittleEndian.PutUint64(id[:], input.ReadUint64())
-	state.spanIDs[findSlot(id[:])] = id
-	return id
+	return nil
 }
+
+// readRow requires hasMore, and sets the IDs, kind and times of row. The form of each ID is unpredictable, so it indexes
+// tables instead of selecting a branch.
+func (reader *identityReader) readRow(row *Row) {
+	input := reader.data[reader.offset:]
+	if len(input) < maxIdentityBytes {
+		copy(reader.tail[:], input)
+		input = reader.tail[:]
+	}
+	flags, offset, minVarintSize := input[0], 1, 1
+	if row.Kind = int32(flags & kindMask); row.Kind == kindMask {
+		kind, size := binary.Varint(input[offset:])
+		row.Kind, offset, minVarintSize = int32(kind), offset+max(size, 0), size
+	}
+
+	form, newTraceID := flags&traceMask/traceIsCached, (*otlp.TraceID)(input[offset:])
+	row.TraceID = *[...]*otlp.TraceID{newTraceID, &reader.traceIDs[input[offset]], &reader.traceID, newTraceID}[form]
+	offset += int(traceIDSizes[form])
+	// An ID that is not new is in its slot already.
+	reader.traceID, reader.traceIDs[findSlot(row.TraceID[:])] = row.TraceID, row.TraceID
+
+	form = flags & spanIsCached / spanIsCached
+	row.SpanID = *[...]*otlp.SpanID{(*otlp.SpanID)(input[offset:]), &reader.spanIDs[input[offset]]}[form]
+	offset += int(spanIDSizes[form])
+	reader.spanIDs[findSlot(row.SpanID[:])] = row.SpanID
+
+	var absentID, discardedID otlp.SpanID
+	form = flags & parentMask / parentIsCached
+	row.ParentSpanID = *[...]*otlp.SpanID{(*otlp.SpanID)(input[offset:]), &reader.spanIDs[input[offset]], &reader.parentSpanID, &absentID}[form]
+	offset += int(spanIDSizes[form])
+	*[...]*otlp.SpanID{&reader.spanIDs[findSlot(row.ParentSpanID[:])], &discardedID}[min(form, 1)] = row.ParentSpanID
+	reader.parentSpanID = row.ParentSpanID
+
+	startDifference, startSize := codec.DecodeUvarint(input[offset:])
+	duration, durationSize := codec.DecodeUvarint(input[offset+max(startSize, 0):])
+	reader.startUnixNanos += startDifference>>1 ^ -(startDifference & 1)
+	row.StartUnixNanos, row.EndUnixNanos = reader.startUnixNanos, reader.startUnixNanos+duration
+	if reader.offset += offset + startSize + durationSize; min(minVarintSize, startSize, durationSize) <= 0 {
+		reader.offset = len(reader.data) + 1
+	}
+}
+
+// These are the encoded sizes of an ID, by the value of its field in the flags.
+var traceIDSizes, spanIDSizes = [...]uint8{16, 1, 0, 16}, [...]uint8{8, 1, 0, 0}
 
 // VisitIdentities calls visit for each row of the result of AppendRows or AppendIncrement.
 // The row has only its IDs, kind and times.
 func VisitIdentities(encoded []byte, visit func(row *Row)) error {
 	sections := codec.NewDecoder(encoded)
 	sections.ReadVersion(formatVersion, incrementVersion)
-	input := codec.NewDecoder(sections.ReadBytes())
-	var state identityState
+	identities := identityReader{data: sections.ReadBytes()}
 	var row Row
-	for input.HasMore() {
-		state.readRow(&input, &row)
-		if err := input.Err(); err != nil {
+	for identities.hasMore() {
+		identities.readRow(&row)
+		if err := identities.checkEnd(); err != nil {
 			return err
 		}
 		visit(&row)

@@ -1,7 +1,6 @@
 package spanbatch
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -66,50 +65,4 @@ func (increments *IncrementEncoder) AppendIncrement(buffer []byte, batch *Batch,
 	buffer = codec.AppendSection(buffer, encoder.codes, codec.CompressionHuffman)
 	buffer = increments.symbols.appendSections(codec.AppendSection(buffer, increments.masks, codec.CompressionHuffman))
 	return codec.AppendSection(buffer, encoder.values, codec.CompressionZstd)
-}
-
-// IncrementDecoder reads what an IncrementEncoder wrote. It needs a Reset, and is not safe for concurrent use.
-type IncrementDecoder struct {
-	// Batch holds the rows of the increments since Reset. All its codes are literals, so it is only a source for a Copier.
-	Batch *Batch
-
-	decoder    Decoder
-	masks      codec.Decoder
-	maskBuffer []byte
-	symbols    symbolReader
-}
-
-// Reset prepares for the first increment of a sequence. It must also follow an error.
-func (increments *IncrementDecoder) Reset() {
-	if increments.Batch == nil {
-		increments.Batch = NewBatch()
-	}
-	increments.Batch.Reset()
-	increments.decoder.resetDefinitions()
-}
-
-// DecodeIncrement appends the rows of the next increment to Batch. It hashes no value.
-func (increments *IncrementDecoder) DecodeIncrement(encoded []byte) error {
-	batch, decoder, sections := increments.Batch, &increments.decoder, codec.NewDecoder(encoded)
-	sections.ExpectVersion(incrementVersion)
-	identities := codec.NewDecoder(sections.ReadBytes())
-	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
-	increments.masks = codec.NewDecoder(sections.ReadSection(&increments.maskBuffer))
-	increments.symbols.readSections(&sections)
-	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
-	decoder.masks, decoder.symbols = &increments.masks, &increments.symbols
-	decoder.firstPendingCode = Code(batch.CodeCount())
-	err := cmp.Or(sections.Err(), decoder.readRows(batch, &identities, 0))
-	if err == nil && increments.symbols.isInvalid {
-		err = errInvalidReference
-	}
-	for _, pending := range decoder.pendingValues {
-		batch.values.appendUnindexed(uint32(pending.column)|literalFlag, pending.value)
-	}
-	clear(decoder.pendingValues)
-	decoder.pendingValues = decoder.pendingValues[:0]
-	if err != nil {
-		return fmt.Errorf("decode spans: %w", err)
-	}
-	return nil
 }

@@ -62,42 +62,53 @@ func (writer *symbolWriter) appendSections(buffer []byte) []byte {
 type symbolReader struct {
 	symbols, symbolBuffer []byte
 	// packed ends with 8 bytes of padding.
-	packed    []byte
-	bitOffset uint
-	isInvalid bool
+	packed                  []byte
+	symbolOffset, bitOffset uint
+	isInvalid               bool
 }
 
 func (reader *symbolReader) readSections(input *codec.Decoder) {
-	reader.symbols, reader.bitOffset, reader.isInvalid = input.ReadSection(&reader.symbolBuffer), 0, false
+	reader.symbols, reader.symbolOffset, reader.bitOffset, reader.isInvalid = input.ReadSection(&reader.symbolBuffer), 0, 0, false
 	reader.packed = binary.LittleEndian.AppendUint64(append(reader.packed[:0], input.ReadBytes()...), 0)
 }
 
-func (reader *symbolReader) readBits(bitCount uint) uint64 {
-	if int(reader.bitOffset+bitCount)+64 > 8*len(reader.packed) {
+// peekBits returns the next bitCount bits, which are at most 32, and reports whether there are that many.
+func (reader *symbolReader) peekBits(bitCount uint) (value uint64, isValid bool) {
+	if reader.bitOffset+bitCount+64 > 8*uint(len(reader.packed)) {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(reader.packed[reader.bitOffset/8:]) >> (reader.bitOffset % 8) & (1<<(bitCount&63) - 1), true
+}
+
+// readOrdinal reads a reference to one of valueCount defined values. For any other reference it reads nothing, and
+// returns 0.
+func (reader *symbolReader) readOrdinal(valueCount int) uint64 {
+	if reader.symbolOffset >= uint(len(reader.symbols)) {
+		return 0
+	}
+	bitCount := bits.Len32(uint32(valueCount)) - int(reader.symbols[reader.symbolOffset]) - 1
+	if bitCount < 0 {
+		return 0
+	}
+	ordinal, isValid := reader.peekBits(uint(bitCount))
+	if ordinal |= 1 << (bitCount & 63); !isValid || ordinal > uint64(valueCount) {
+		return 0
+	}
+	reader.symbolOffset, reader.bitOffset = reader.symbolOffset+1, reader.bitOffset+uint(bitCount)
+	return ordinal
+}
+
+// readLength reads the reference to a new value. Any other sets isInvalid.
+func (reader *symbolReader) readLength() uint64 {
+	if reader.symbolOffset >= uint(len(reader.symbols)) || reader.symbols[reader.symbolOffset] < newValueSymbol {
 		reader.isInvalid = true
 		return 0
 	}
-	word := binary.LittleEndian.Uint64(reader.packed[reader.bitOffset/8:]) >> (reader.bitOffset % 8)
-	reader.bitOffset += bitCount
-	return word & (1<<(bitCount&63) - 1)
-}
-
-// readToken returns the next reference as encoded rows have it: twice an index, or twice a length plus 1.
-func (reader *symbolReader) readToken(valueCount int) uint64 {
-	if len(reader.symbols) == 0 {
-		reader.isInvalid = true
-		return 1
+	symbol := reader.symbols[reader.symbolOffset]
+	if reader.symbolOffset++; symbol != longValueSymbol {
+		return uint64(symbol - newValueSymbol)
 	}
-	symbol := int(reader.symbols[0])
-	reader.symbols = reader.symbols[1:]
-	switch bitCount := bits.Len32(uint32(valueCount)) - symbol - 1; {
-	case bitCount >= 0:
-		return (1<<(bitCount&63) + reader.readBits(uint(bitCount)) - 1) << 1
-	case symbol == longValueSymbol:
-		return reader.readBits(32)<<1 | 1
-	case symbol >= newValueSymbol:
-		return uint64(symbol-newValueSymbol)<<1 | 1
-	}
-	reader.isInvalid = true
-	return 1
+	length, isValid := reader.peekBits(32)
+	reader.bitOffset, reader.isInvalid = reader.bitOffset+32, reader.isInvalid || !isValid
+	return length
 }

@@ -16,18 +16,19 @@ func TestSymbolsRestoreOrdinalsAndLengths(t *testing.T) {
 		for _, number := range numbers[:index+1] {
 			writer.addOrdinal(number, valueCount)
 			writer.addLength(int(number - 1))
-			valueCounts, expected = append(valueCounts, int(valueCount), int(valueCount)), append(expected, uint64(number-1)<<1, uint64(number-1)<<1|1)
+			valueCounts, expected = append(valueCounts, int(valueCount)), append(expected, uint64(number))
 		}
 	}
 	var reader symbolReader
 	input := codec.NewDecoder(writer.appendSections(nil))
 	reader.readSections(&input)
 	for index, valueCount := range valueCounts {
-		if actual := reader.readToken(valueCount); actual != expected[index] || reader.isInvalid {
-			t.Fatalf("token %d is %d with isInvalid=%t, expected %d", index, actual, reader.isInvalid, expected[index])
+		actual := [...]uint64{reader.readOrdinal(valueCount), reader.readOrdinal(valueCount), reader.readLength()}
+		if actual != [...]uint64{expected[index], 0, expected[index] - 1} || reader.isInvalid {
+			t.Fatalf("two ordinals and a length are %d with isInvalid=%t, expected %d, 0 and one less", actual, reader.isInvalid, expected[index])
 		}
 	}
-	if reader.readToken(1); !reader.isInvalid {
-		t.Error("a token after the last one is valid")
+	if reader.readOrdinal(1) != 0 || reader.readLength() != 0 || !reader.isInvalid {
+		t.Error("a reference after the last one is valid")
 	}
 }

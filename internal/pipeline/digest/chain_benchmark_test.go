@@ -39,6 +39,7 @@ func BenchmarkChain(b *testing.B) {
 		for name, reader := range readers {
 			for pass, selectSpans := range map[string]SpanSelector{"all": nil, "select": selectQuarterOfTraces} {
 				target.Reset()
+				reader.isDecoding = false // Otherwise the second pass would find its chain decoded.
 				measureStep(name+"-"+pass, true, func() {
 					for index := firstRecord; index < len(written.payloads); index++ {
 						otlptest.CheckNoError(b, reader.ReadSpans(testStreamID, written.positions[index], written.payloads[index], target, selectSpans))

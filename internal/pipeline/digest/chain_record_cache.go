@@ -9,8 +9,8 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxChainCacheBytes holds the spans of the default hold at about 4,000 spans/s. The last chain may exceed it.
-const maxChainCacheBytes = 32 << 20
+// maxChainCacheBytes holds the spans between two flushes at about 7,000 spans/s. The last chain may exceed it.
+const maxChainCacheBytes = 24 << 20
 
 type chainKey struct {
 	id    state.StreamID
@@ -22,9 +22,9 @@ type cachedChain struct {
 	createdAt time.Duration
 }
 
-// ChainCache holds the parsed spans of chains that this process has written, so that reduce need not decode them. No
-// result depends on it. A full cache takes no new chain, because evicting the oldest would evict each before its use.
-// The zero value is usable.
+// ChainCache holds the parsed spans of chains that this process has written, so that the first pass of reduce need
+// not decode them. No result depends on it. A full cache takes no new chain, because evicting the oldest would evict
+// each before its use. The zero value is usable.
 type ChainCache struct {
 	mutex  sync.Mutex
 	chains map[chainKey]cachedChain
@@ -61,11 +61,9 @@ func (cache *ChainCache) findBatch(key chainKey) *spanbatch.Batch {
 	return cache.chains[key].batch
 }
 
-// EvictReduced frees the chains that no unreduced record of a stream needs.
-func (cache *ChainCache) EvictReduced(record *state.Stream) {
-	cache.evictChains(func(key chainKey, _ cachedChain) bool {
-		return key.id == record.ID && key.start < record.FindRetainedPosition()
-	})
+// EvictBefore frees the chains of a stream that begin before position.
+func (cache *ChainCache) EvictBefore(id state.StreamID, position int64) {
+	cache.evictChains(func(key chainKey, _ cachedChain) bool { return key.id == id && key.start < position })
 }
 
 // EvictOlderThan frees the chains that had ended by an uptime. Another node may have reduced them.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
@@ -22,17 +23,21 @@ type StreamReader struct {
 	Cache *ChainCache
 
 	records RecordReader
-	// If isDecoding, decoder has the records of the chain decodedKey up to the one at lastPosition.
-	isDecoding   bool
-	decoder      spanbatch.IncrementDecoder
-	decodedKey   chainKey
-	lastPosition int64
-	checksum     uint32
-
+	// If isDecoding, decoder has decodedRecords, which are the first records of the chain decodedKey.
+	isDecoding     bool
+	decoder        spanbatch.IncrementDecoder
+	decodedKey     chainKey
+	decodedRecords []decodedRecord
 	// If isCopying, the source of copier is the batch that Cache has for copiedKey, or with a zero key that of decoder.
 	isCopying bool
 	copier    spanbatch.Copier
 	copiedKey chainKey
+}
+
+type decodedRecord struct {
+	position int64
+	// checksum is chainLink.checksum of the next record.
+	checksum uint32
 }
 
 // ReadSpans appends to spans those of the record at position that selectSpans selects, or all if that is nil.
@@ -78,9 +83,14 @@ func (reader *StreamReader) loadRows(key chainKey, position int64, payload []byt
 	if firstRow < 0 || endRow <= firstRow || key.start < 0 || key.start > position {
 		return nil, fmt.Errorf("decode record: its spans [%d, %d) or its chain's start are invalid", firstRow, endRow)
 	}
+	var rows []spanbatch.Row
 	source, sourceKey := reader.Cache.findBatch(key), key
-	if source == nil || len(source.Rows) < endRow {
-		err := reader.decodeChain(key, position, payload, firstRow)
+	if source != nil && len(source.Rows) >= endRow {
+		rows = source.Rows[firstRow:endRow]
+	} else {
+		if err = reader.decodeChain(key, position, payload, parts.link); err == nil {
+			rows, err = reader.decoder.ReadRows(parts.rows, firstRow, endRow)
+		}
 		if reader.isDecoding = err == nil; err != nil {
 			return nil, err
 		}
@@ -92,23 +102,35 @@ func (reader *StreamReader) loadRows(key chainKey, position int64, payload []byt
 		reader.copier.Resume(source, target)
 	}
 	reader.isCopying, reader.copiedKey = true, sourceKey
-	return source.Rows[firstRow:endRow], nil
+	return rows, nil
 }
 
-// decodeChain makes decoder hold the records of a chain up to payload, which is at position.
-func (reader *StreamReader) decodeChain(key chainKey, position int64, payload []byte, firstRow int) error {
-	if !reader.isDecoding || key != reader.decodedKey || position <= reader.lastPosition {
-		reader.decoder.Reset()
-		reader.decodedKey, reader.lastPosition, reader.checksum, reader.isCopying = key, key.start-1, 0, false
+// getLastRecord returns a record before the chain's start if none is decoded.
+func (reader *StreamReader) getLastRecord() decodedRecord {
+	if len(reader.decodedRecords) == 0 {
+		return decodedRecord{position: reader.decodedKey.start - 1}
 	}
-	unread := stream.Range{ID: key.id, Start: max(reader.lastPosition, key.start), End: position}
-	for len(reader.decoder.Batch.Rows) < firstRow && unread.Start < unread.End {
+	return reader.decodedRecords[len(reader.decodedRecords)-1]
+}
+
+// decodeChain makes decoder hold the records of a chain at least up to payload, which is at position and has link.
+func (reader *StreamReader) decodeChain(key chainKey, position int64, payload []byte, link chainLink) error {
+	isSameChain := reader.isDecoding && key == reader.decodedKey
+	if !isSameChain || position <= reader.getLastRecord().position {
+		if isSameChain && slices.Contains(reader.decodedRecords, decodedRecord{position, crc32.Update(link.checksum, codec.CRCTable, payload)}) {
+			return nil
+		}
+		reader.decoder.Reset()
+		reader.decodedKey, reader.decodedRecords, reader.isCopying = key, reader.decodedRecords[:0], false
+	}
+	unread := stream.Range{ID: key.id, Start: max(reader.getLastRecord().position, key.start), End: position}
+	for reader.decoder.RowCount() < link.firstRow && unread.Start < unread.End {
 		records, err := reader.ReadRecords(unread)
 		if err != nil {
 			return err
 		}
 		for earlierPosition, earlier := range records.All() {
-			if _, isChained := FindChainStart(earlierPosition, earlier); !isChained || earlierPosition <= reader.lastPosition {
+			if _, isChained := FindChainStart(earlierPosition, earlier); !isChained || earlierPosition <= reader.getLastRecord().position {
 				continue
 			}
 			if err := reader.decodeIncrement(earlierPosition, earlier); err != nil {
@@ -125,14 +147,14 @@ func (reader *StreamReader) decodeIncrement(position int64, payload []byte) erro
 	if err != nil {
 		return err
 	}
-	batch, link := reader.decoder.Batch, parts.link
-	if link.firstRow != len(batch.Rows) || link.checksum != reader.checksum {
+	rowCount, checksum, link := reader.decoder.RowCount(), reader.getLastRecord().checksum, parts.link
+	if link.firstRow != rowCount || link.checksum != checksum {
 		return fmt.Errorf("decode record: it extends a dictionary of %d spans with checksum %08x, expected %d and %08x",
-			link.firstRow, link.checksum, len(batch.Rows), reader.checksum)
+			link.firstRow, link.checksum, rowCount, checksum)
 	}
-	if err := reader.decoder.DecodeIncrement(parts.rows); err != nil {
+	if err := reader.decoder.DecodeIncrement(parts.rows, len(parts.flags)); err != nil {
 		return err
 	}
-	reader.lastPosition, reader.checksum = position, crc32.Update(reader.checksum, codec.CRCTable, payload)
-	return parts.checkSpanCount(len(batch.Rows) - link.firstRow)
+	reader.decodedRecords = append(reader.decodedRecords, decodedRecord{position, crc32.Update(checksum, codec.CRCTable, payload)})
+	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
@@ -166,6 +165,21 @@ func TestRecordWithAnotherDictionaryIsRefused(t *testing.T) {
 	}
 }
 
+func TestDecodedRecordIsReusedOnlyIfUnchanged(t *testing.T) {
+	written := writeTestStream(t, 2)
+	reader := StreamReader{ReadRecords: written.readRecords}
+	readRecord := func(index int, payload []byte) int {
+		otlptest.CheckNoError(t, reader.ReadSpans(testStreamID, written.positions[index], payload, NewSpans(), nil))
+		return len(reader.decodedRecords)
+	}
+	changed := bytes.Clone(written.payloads[0])
+	changed[len(changed)/4] ^= 1 // In an ID, so the record itself is decoded.
+	actual := [...]int{readRecord(1, written.payloads[1]), readRecord(0, written.payloads[0]), readRecord(0, changed)}
+	if expected := [...]int{2, 2, 1}; actual != expected {
+		t.Errorf("the reader has %d decoded records after each read, expected %d", actual, expected)
+	}
+}
+
 func TestRecordWithoutLinkIsRead(t *testing.T) {
 	payload, actual, expected := writeTestStream(t, 1).standalonePayloads[0], NewSpans(), NewSpans()
 	otlptest.CheckNoError(t, new(StreamReader).ReadSpans(1, 0, append([]byte{unlinkedRecordVersion}, payload[2:]...), actual, nil))
@@ -203,12 +217,12 @@ func TestChainCacheIsBoundedAndEvicts(t *testing.T) {
 		t.Fatalf("the cache has %d chains, expected the oldest 2 to %d", count, maxChainCacheBytes/maxChainBatchBytes)
 	}
 	count := len(chains)
-	written.cache.EvictReduced(&state.Stream{ID: testStreamID, ReducedPosition: written.positions[1], RetainedBytes: written.positions[1]})
-	written.cache.EvictReduced(&state.Stream{ID: testStreamID + 1, ReducedPosition: int64(len(written.data))})
+	written.cache.EvictBefore(testStreamID, 0)
+	written.cache.EvictBefore(testStreamID+1, int64(len(written.data)))
 	written.cache.EvictOlderThan(maxChainDuration)
-	written.cache.EvictReduced(&state.Stream{ID: testStreamID, ReducedPosition: written.positions[8]})
+	written.cache.EvictBefore(testStreamID, written.positions[8])
 	if len(chains) != count-1 {
-		t.Errorf("the cache has %d chains after the first was reduced, expected %d", len(chains), count-1)
+		t.Errorf("the cache has %d chains after the first was evaluated, expected %d", len(chains), count-1)
 	}
 	if written.cache.EvictOlderThan(2 * maxChainDuration); len(chains) != 0 {
 		t.Errorf("the cache has %d expired chains", len(chains))

@@ -27,7 +27,12 @@ func (server *Server) handleHeldSpans(request []byte) (response []byte, err erro
 	var id otlp.TraceID
 	decoder := codec.NewDecoder(request)
 	copy(id[:], decoder.ReadFixed(uint64(len(id))))
-	recordReader := StreamReader{ReadRecords: server.streams.NewReader().Read, Cache: &server.Chains}
+	recordReader, isPooled := server.heldSpanReaders.Get().(*StreamReader)
+	if !isPooled {
+		recordReader = &StreamReader{Cache: &server.Chains}
+	}
+	defer server.heldSpanReaders.Put(recordReader)
+	recordReader.ReadRecords = server.streams.NewReader().Read
 	var recordWriter RecordWriter
 	var selectTrace SpanSelector = func(rows []spanbatch.Row, _ []Admission) (indexes []uint32, _ error) {
 		for index := range rows {

@@ -20,7 +20,6 @@ func (flush *flush) startCommit(record *state.Stream) (finishCommit func() error
 		if record.Revision, err = commit(); err == nil {
 			record.RemoveReducedParts()
 			flush.countFlush(flush)
-			flush.chains.EvictReduced(record)
 			flush.memory.isPending, flush.memory.committedAt = false, flush.environment.Scheduler.Uptime()
 			flush.memory.overflows.addFlush(flush.previous.EvaluatedPosition, record, flush.overflows)
 		}
