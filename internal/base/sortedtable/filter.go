@@ -37,8 +37,13 @@ func appendFilter(output []byte, keyHashes []uint64) []byte {
 
 // locateBits returns the block of keyHash. The high 48 bits of positions are eight 6-bit positions.
 func (filter bloomFilter) locateBits(keyHash uint64) (block *[filterBlockBytes]byte, positions uint64) {
-	blockIndex, _ := bits.Mul64(keyHash, uint64(len(filter)/filterBlockBytes))
-	return (*[filterBlockBytes]byte)(filter[blockIndex*filterBlockBytes:]), keyHash * filterMultiplier
+	return (*[filterBlockBytes]byte)(filter[findBlockOffset(keyHash, int64(len(filter))):]), keyHash * filterMultiplier
+}
+
+// findBlockOffset returns the offset of the block of keyHash in a filter of filterBytes. It never falls as keyHash rises.
+func findBlockOffset(keyHash uint64, filterBytes int64) int64 {
+	blockIndex, _ := bits.Mul64(keyHash, uint64(filterBytes)/filterBlockBytes)
+	return int64(blockIndex) * filterBlockBytes
 }
 
 func (filter bloomFilter) mayContain(keyHash uint64) bool {

@@ -2,22 +2,17 @@ package decide
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 // The archive holds the state of each kept trace that has left memory, so a span that arrives hours
-// later is still kept, and the trace's status can still be proved. Only its Bloom filters and page
-// indexes are in memory.
+// later is still kept, and the trace's status can still be proved. None of it is in memory: the
+// holders of its objects search them.
 const (
 	archivePageBytes = 8 << 10
 	// expiryBatchCuts makes each archive object cover about a minute.
@@ -98,108 +93,4 @@ func (memory *memory) applyExpiry(plan expiry) {
 		memory.freeTrace(index)
 	}
 	memory.logs = slices.Delete(memory.logs, 0, plan.logCount)
-}
-
-// addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
-func (trace *traceState) addArchivedState(archive []shardSet, initialRatio float64) error {
-	return trace.addArchivedRows(archive, initialRatio, false)
-}
-
-// addArchivedRows is addArchivedState, without the rows of a backup if omitsRestoredRows.
-func (trace *traceState) addArchivedRows(archive []shardSet, initialRatio float64, omitsRestoredRows bool) error {
-	var counts archivedCounts
-	isDecisionUsed := !trace.isUnchecked
-	tables := make([]*sortedtable.Reader, 0, 128) // On the stack.
-	for _, shards := range archive {
-		tables = append(tables, shards.findShard(trace.id[:]))
-	}
-	for _, table := range sortedtable.SelectByFilter(tables, trace.id[:]) {
-		// A trace that returned to memory was archived again, with a cumulative count.
-		rows := table.Scan(trace.id[:], append(trace.id[:], 0))
-		var err error
-		for err == nil && rows.Next() {
-			decoder := codec.NewDecoder(rows.Value())
-			archived := decodeArchiveRow(trace.id[:], &decoder)
-			err = decoder.Err()
-			if omitsRestoredRows && archived.isRestoredRow() {
-				continue
-			}
-			counts.addRow(&archived)
-			// The earlier decision holds, unless a verdict may already have kept a span as a sample.
-			if archived.resolveDecision(initialRatio); !isDecisionUsed || trace.sample == notSampled {
-				trace.sample, isDecisionUsed = archived.sample, true
-			}
-			trace.flags, trace.sampleFlags = trace.flags|archived.flags, 0
-			trace.firstSeen, trace.lastCut = min(trace.firstSeen, archived.firstSeen), max(trace.lastCut, archived.lastCut)
-		}
-		if err := errors.Join(err, rows.Err()); err != nil {
-			return fmt.Errorf("search the archive for trace %s: %w", trace.id, err)
-		}
-	}
-	trace.spanCount += counts.countOmittedSpans(trace.isUnchecked)
-	trace.isUnchecked = false
-	return nil
-}
-
-// checkNewTraces searches the archive for each trace that has just entered memory.
-func (memory *memory) checkNewTraces() error {
-	for len(memory.uncheckedTraces) > 0 {
-		last := len(memory.uncheckedTraces) - 1
-		index := memory.uncheckedTraces[last]
-		memory.checkedTrace = memory.traces[index]
-		// A later row of the backup may keep the trace, so mergeRestoredRows adds all of them at once.
-		if err := memory.checkedTrace.addArchivedRows(memory.archive, memory.initialRatio, memory.awaitsRestoredRows()); err != nil {
-			return err
-		}
-		memory.mutex.Lock()
-		memory.setTrace(index, memory.checkedTrace)
-		memory.uncheckedTraces = memory.uncheckedTraces[:last]
-		memory.mutex.Unlock()
-	}
-	return nil
-}
-
-// refreshCompactedArchive calls refreshArchive if compact has committed since the last call.
-func (partition *Partition) refreshCompactedArchive(loaded *memory, snapshot *state.Snapshot) error {
-	if revision := partition.findCompactRevision(snapshot); revision > partition.archiveRevision {
-		return partition.refreshArchive(loaded, revision)
-	}
-	return nil
-}
-
-// refreshArchive makes loaded use the partition's current archive objects. compactRevision is that of
-// the compact cursor in an earlier snapshot.
-func (partition *Partition) refreshArchive(loaded *memory, compactRevision meta.Revision) error {
-	objects, err := partition.readLineageObjects(state.CollectionArchive, state.Collection.Range)
-	if err != nil {
-		return err
-	}
-	tables, tablesByKey := make([]*sortedtable.Reader, len(objects)), map[string]*sortedtable.Reader{}
-	keys := make([]string, len(objects))
-	var newIndexes []int
-	for index, entry := range objects {
-		keys[index] = fmt.Sprint(entry.Name, entry.Holders)
-		if tables[index] = partition.archiveTables[keys[index]]; tables[index] == nil {
-			newIndexes = append(newIndexes, index)
-		}
-	}
-	var hasFailed atomic.Bool
-	err = platform.RunParallel(partition.environment.Scheduler, len(newIndexes), replayReadConcurrency, func(taskIndex int) (err error) {
-		if index := newIndexes[taskIndex]; !hasFailed.Load() {
-			tables[index], err = partition.objects.OpenTableForLookup(objects[index], objects[index].SelectWhole())
-			hasFailed.CompareAndSwap(false, err != nil)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for index, table := range tables {
-		tablesByKey[keys[index]] = table
-	}
-	partition.archiveTables, partition.archiveRevision = tablesByKey, compactRevision
-	loaded.mutex.Lock()
-	defer loaded.mutex.Unlock()
-	loaded.archive = groupShards(objects, tables)
-	return nil
 }

@@ -63,7 +63,7 @@ func (partition *Partition) commitIfDue(loaded *memory, snapshot *state.Snapshot
 }
 
 func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapshot, includesExpiry bool) (err error) {
-	// The log does not record that a search of the archive has failed, so a replay would forget the archived state.
+	// The log does not record that a trace is unchecked, so a replay would forget its archived state.
 	if err := partition.checkNewTraces(loaded); err != nil {
 		return err
 	}

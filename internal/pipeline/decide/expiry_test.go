@@ -3,14 +3,11 @@ package decide
 import (
 	"errors"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -101,13 +98,8 @@ func TestBackupIndexesOnlyTracesThatAreStillNotKept(t *testing.T) {
 }
 
 func TestTraceIsNotLoggedWithoutItsArchivedState(t *testing.T) {
-	encoded := encodeTraceSequence(1, 1, 5000, 7)
-	source := countingFile{path: filepath.Join(t.TempDir(), "archive"), readCount: new(int)}
-	otlptest.CheckNoError(t, os.WriteFile(source.path, encoded, 0o600))
-	table, err := sortedtable.Open(source, int64(len(encoded)))
-	otlptest.CheckNoError(t, errors.Join(err, os.Remove(source.path)))
 	loaded := newMemory(&state.DecideCursor{})
-	loaded.archive, loaded.currentCut = []shardSet{{table}}, 1
+	loaded.archive, loaded.currentCut = func([][]byte) ([]object.Row, error) { return nil, fs.ErrNotExist }, 1
 	loaded.touchTrace(buildTraceID(1))
 
 	environment := &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: platform.NewSystemScheduler()}

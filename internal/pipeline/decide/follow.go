@@ -40,7 +40,7 @@ func (partition *Partition) Follow(snapshot *state.Snapshot) error {
 	}
 	if partition.status == memoryReplayed && cursor.Revision <= partition.cursor.Revision && slices.Equal(findLayout(snapshot, cursor), partition.layout) {
 		partition.setPhase(PhaseFollowingCurrent)
-		return partition.refreshCompactedArchive(loaded, snapshot)
+		return partition.refreshOutdatedArchive(loaded, snapshot)
 	}
 	_, err := partition.replayCommits(false)
 	return err

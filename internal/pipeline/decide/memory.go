@@ -99,9 +99,9 @@ type memory struct {
 	bounds       boundTable
 	// uncheckedTraces lists the traces with isUnchecked set.
 	uncheckedTraces []uint32
-	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
-	checkedTrace traceState
-	archive      []shardSet
+	archive         archiveSearch
+	// hasFailedSearch is set by a handler, because the holders of an archive object may have changed.
+	hasFailedSearch atomic.Bool
 
 	// changedTraces and loggedSpans are the contents of the next log object.
 	changedTraces []uint32

@@ -25,7 +25,6 @@ import (
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -64,7 +63,6 @@ type Partition struct {
 	fetchedBytes    atomic.Int64 // Since the last commit.
 	pending         *pendingCommit
 	archiveRevision meta.Revision
-	archiveTables   map[string]*sortedtable.Reader
 	// hasPostponedExpiry is true if a commit has omitted the expiry that is due, because verdicts waited for it.
 	hasPostponedExpiry bool
 }
@@ -81,7 +79,7 @@ func (partition *Partition) Release() {
 	partition.publishMemory(nil)
 	partition.setPhase(PhaseReleased)
 	partition.memory.Store(nil)
-	partition.status, partition.pending, partition.archiveTables = memoryIncomplete, nil, nil
+	partition.status, partition.pending = memoryIncomplete, nil
 }
 
 // Advance serves the partition: it decides the snapshot's latest cut, and commits, when these are due.
@@ -105,7 +103,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	}
 	loaded := partition.memory.Load()
 	loaded.recordRestore(snapshot)
-	if err := partition.refreshCompactedArchive(loaded, snapshot); err != nil {
+	if err := partition.refreshOutdatedArchive(loaded, snapshot); err != nil {
 		return err
 	}
 	// The children copy the state of the adoption, which the salvage schedules.
@@ -179,9 +177,6 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	if partition.memory.Load() == nil {
 		return fetchErr
 	}
-	if err := partition.checkNewTraces(loaded); err != nil {
-		return err
-	}
 	if err := loaded.mergeRestoredRows(snapshot); err != nil {
 		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))
 	}
@@ -220,12 +215,4 @@ func (memory *memory) finishCut(snapshot *state.Snapshot, cut *state.Cut) bool {
 		memory.closeCoveredDecisions(snapshot, cut)
 	}
 	return true
-}
-
-func (partition *Partition) checkNewTraces(loaded *memory) error {
-	if err := loaded.checkNewTraces(); err != nil {
-		// An archive object may have moved.
-		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))
-	}
-	return nil
 }

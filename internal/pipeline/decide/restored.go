@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"slices"
+
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -68,25 +70,33 @@ func AwaitsRestoredRows(snapshot *state.Snapshot, partition int) bool {
 }
 
 // mergeRestoredRows searches the archive again for every trace in memory, once a backup's archive is restored. A trace
-// that entered memory before then would otherwise not be kept. No trace may be unchecked.
+// that entered memory before then would otherwise not be kept.
 func (memory *memory) mergeRestoredRows(snapshot *state.Snapshot) error {
 	if memory.restoreEndCut != 0 || len(snapshot.Gaps) == 0 || snapshot.IsRestoringArchive() {
 		return nil
 	}
-	for index, trace := range memory.traces {
-		if trace.lastCut == 0 || trace.flags&flagRestored != 0 {
-			continue
+	if err := memory.checkNewTraces(); err != nil {
+		return err
+	}
+	var candidates []uint32
+	for index := range memory.traces {
+		if trace := &memory.traces[index]; trace.lastCut != 0 && trace.flags&flagRestored == 0 {
+			candidates = append(candidates, uint32(index))
 		}
-		memory.checkedTrace = trace
-		if err := memory.checkedTrace.addArchivedState(memory.archive, memory.initialRatio); err != nil {
+	}
+	for indexes := range slices.Chunk(candidates, maxSearchedTraceCount) {
+		traces, err := memory.readCombinedStates(indexes, false)
+		if err != nil {
 			return err
 		}
-		if memory.checkedTrace.flags&flagRestored != 0 {
-			memory.mutex.Lock()
-			memory.setTrace(uint32(index), memory.checkedTrace)
-			memory.touchTrace(trace.id) // The commit of restoreEndCut logs the merged state.
-			memory.mutex.Unlock()
+		memory.mutex.Lock()
+		for position, trace := range traces {
+			if trace.flags&flagRestored != 0 {
+				memory.setTrace(indexes[position], trace)
+				memory.touchTrace(trace.id) // The commit of restoreEndCut logs the merged state.
+			}
 		}
+		memory.mutex.Unlock()
 	}
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -65,9 +64,5 @@ func TestTraceInMemoryGetsAllRestoredRows(t *testing.T) {
 func (memory *memory) addRow(t *testing.T, row traceState) {
 	writer := NewArchiveWriter()
 	writer.Add(row.id[:], row.appendEncoded([]byte{archiveVersion}))
-	table, err := sortedtable.OpenBytes(writer.Finish())
-	if err != nil {
-		t.Fatal(err)
-	}
-	memory.archive = append(memory.archive, shardSet{table})
+	memory.addArchiveObject(t, writer.Finish())
 }

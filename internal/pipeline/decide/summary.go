@@ -87,7 +87,11 @@ func (service *Service) handleSummary(request summaryRequest) (Summary, error) {
 		return Summary{}, buildNotLoadedError(request.Partition)
 	}
 	if trace.isUnchecked || (trace.flags&flagRestored == 0 && hasRestore) {
-		err = trace.addArchivedState(archive, loaded.initialRatio)
+		traces := []traceState{trace}
+		if err = archive.addArchivedStates(traces, loaded.initialRatio, false); err != nil {
+			loaded.hasFailedSearch.Store(true)
+		}
+		trace = traces[0]
 	}
 	if trace.flags&flagRestored == 0 {
 		restoreEndCut = 0

@@ -35,8 +35,8 @@ type Client struct {
 	// writerID is random, and 0 until this process has named an object of compact.
 	writerID atomic.Uint32
 	// avoidsBucketUntil is an uptime; see bucketFailureMemory.
-	avoidsBucketUntil       atomic.Int64
-	readHedger, writeHedger hedge.Hedger
+	avoidsBucketUntil                     atomic.Int64
+	readHedger, writeHedger, searchHedger hedge.Hedger
 
 	mutex      sync.Mutex
 	avoidUntil map[string]time.Duration // By node ID.
@@ -102,7 +102,8 @@ func (client *Client) hasFailed(worker *state.Worker) bool {
 // isSlow reports whether the coordinator or a backup call of this client has found worker slow.
 func (client *Client) isSlow(worker *state.Worker) bool {
 	now := client.environment.Scheduler.Uptime()
-	return worker.IsSlow || client.readHedger.IsSlow(worker.ID, now) || client.writeHedger.IsSlow(worker.ID, now)
+	return worker.IsSlow || client.readHedger.IsSlow(worker.ID, now) || client.writeHedger.IsSlow(worker.ID, now) ||
+		client.searchHedger.IsSlow(worker.ID, now)
 }
 
 // listBackupWorkers returns the candidates that may receive a backup call.
@@ -183,14 +184,19 @@ func (client *Client) Read(object *state.Object, offset, size int64) ([]byte, er
 	if object.IsUploaded() {
 		return client.readWithFallback(object, offset, size)
 	}
-	view := client.environment.View.Get()
+	return client.readFromHolders(Range{Object: object, Offset: offset, Size: size})
+}
+
+// readFromHolders also tries the holders that are no longer workers.
+func (client *Client) readFromHolders(selected Range) ([]byte, error) {
+	view, object := client.environment.View.Get(), selected.Object
 	failure := fmt.Errorf("no copy of object %s is readable on %v", object.Name, object.Holders)
-	data, failure := client.readAnyCopy(listHolders(view, object), object, offset, size, failure)
+	data, failure := client.readAnyCopy(listHolders(view, object), selected, failure)
 	if failure == nil {
 		return data, nil
 	}
 	formerWorkers, err := client.listFormerWorkers(view, object)
-	return client.readAnyCopy(formerWorkers, object, offset, size, errors.Join(failure, err))
+	return client.readAnyCopy(formerWorkers, selected, errors.Join(failure, err))
 }
 
 // listFormerWorkers returns the holders of object that are registered, but are not workers in view.
@@ -212,13 +218,11 @@ func (client *Client) listFormerWorkers(view *state.View, object *state.Object) 
 }
 
 // readAnyCopy tries each of candidates, which it overwrites. If all fail, it returns failure with their errors.
-func (client *Client) readAnyCopy(
-	candidates []*state.Worker, object *state.Object, offset, size int64, failure error,
-) ([]byte, error) {
+func (client *Client) readAnyCopy(candidates []*state.Worker, selected Range, failure error) ([]byte, error) {
 	for len(candidates) > 0 {
-		worker := client.takeBestWorker(&candidates, object.Name, rankEqually)
-		call := &rangeCall{holder: worker, indexes: []int{0}, totalSize: size}
-		parts, err := client.readHedged(call, []Range{{Object: object, Offset: offset, Size: size}}, [][]*state.Worker{candidates})
+		worker := client.takeBestWorker(&candidates, selected.Object.Name, rankEqually)
+		call := &rangeCall{holder: worker, indexes: []int{0}, totalSize: selected.Size}
+		parts, err := client.readHedged(call, []Range{selected}, [][]*state.Worker{candidates})
 		if err == nil {
 			return parts[0], nil
 		}

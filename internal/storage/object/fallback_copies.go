@@ -42,7 +42,7 @@ func (client *Client) readWithFallback(object *state.Object, offset, size int64)
 		}
 	}
 	if len(workers) > 0 && scheduler.Uptime() < time.Duration(client.avoidsBucketUntil.Load()) {
-		if data, err := client.readAnyCopy(workers, object, offset, size, errors.New("no former holder has a copy")); err == nil {
+		if data, err := client.readAnyCopy(workers, Range{Object: object, Offset: offset, Size: size}, errors.New("no former holder has a copy")); err == nil {
 			return data, nil
 		}
 		workers = nil
@@ -52,5 +52,5 @@ func (client *Client) readWithFallback(object *state.Object, offset, size int64)
 		return data, err
 	}
 	client.avoidsBucketUntil.Store(int64(scheduler.Uptime() + bucketFailureMemory))
-	return client.readAnyCopy(workers, object, offset, size, err)
+	return client.readAnyCopy(workers, Range{Object: object, Offset: offset, Size: size}, err)
 }

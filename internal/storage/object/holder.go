@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +38,7 @@ type Holder struct {
 	admittedBytes atomic.Int64
 	allowance     atomic.Pointer[spaceAllowance]
 	copies        copyIndex
+	outlines      outlineCache
 	// failedReadCount counts the verified copies whose read has failed.
 	failedReadCount atomic.Int64
 	lastIOError     atomic.Pointer[timedError]
@@ -61,9 +61,10 @@ func OpenHolder(environment *state.Environment, disk platform.Disk, headroomByte
 		return nil, fmt.Errorf("open object directory: %w", err)
 	}
 	holder := &Holder{environment: environment, disk: disk, headroomBytes: headroomBytes, pinnedAt: map[meta.Revision]time.Duration{}}
-	holder.copies.entries = map[string]copyEntry{}
+	holder.copies.entries, holder.outlines.MaxBytes = map[string]copyEntry{}, maxOutlineCacheBytes
 	environment.Network.Handle(transport.MethodPutObject, holder.handlePut)
 	environment.Network.Handle(transport.MethodReadObject, holder.handleRead)
+	environment.Network.Handle(transport.MethodSearchObjects, holder.handleSearch)
 	environment.Network.Handle(transport.MethodDiscardObject, func(name []byte) ([]byte, error) { return nil, holder.removeCopy(string(name)) })
 	transport.HandleJSON(environment.Network, transport.MethodPinSnapshot, holder.handlePin)
 	transport.HandleJSON(environment.Network, transport.MethodListCopies, holder.handleList)
@@ -152,44 +153,6 @@ func checkRange(object *state.Object, offset, size int64) error {
 		return fmt.Errorf("read object %s: offset=%d size=%d is outside its %d bytes", object.Name, offset, size, object.Size)
 	}
 	return nil
-}
-
-func (holder *Holder) readCopy(object *state.Object, offset, size int64) ([]byte, error) {
-	if err := checkRange(object, offset, size); err != nil {
-		return nil, err
-	}
-	data, err := holder.readChunks(object, offset/chunkBytes, (offset+size+chunkBytes-1)/chunkBytes)
-	if err != nil {
-		holder.recordIOError(err)
-		previous := holder.copies.updateEntry(object.Name, func(entry *copyEntry) { entry.isVerified = false })
-		if previous.isVerified {
-			holder.failedReadCount.Add(1)
-		}
-		return nil, fmt.Errorf("read object %s: %w", object.Name, err)
-	}
-	return data[offset%chunkBytes:][:size], nil
-}
-
-func (holder *Holder) readChunks(object *state.Object, firstChunk, endChunk int64) ([]byte, error) {
-	file, err := holder.disk.OpenReadOnly(formatFileName(object.Name))
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, min(endChunk*chunkBytes, object.Size)-firstChunk*chunkBytes)
-	checksums := make([]byte, (endChunk-firstChunk)*checksumBytes)
-	_, dataErr := file.ReadAt(data, firstChunk*chunkBytes)
-	_, checksumErr := file.ReadAt(checksums, object.Size+firstChunk*checksumBytes)
-	if err := errors.Join(dataErr, checksumErr, file.Close()); err != nil {
-		return nil, err
-	}
-	nameChecksum, chunkIndex := crc32.Checksum([]byte(object.Name), codec.CRCTable), firstChunk
-	for chunk := range slices.Chunk(data, chunkBytes) {
-		if err := verifyChunk(nameChecksum, chunkIndex, chunk, checksums); err != nil {
-			return nil, err
-		}
-		checksums, chunkIndex = checksums[checksumBytes:], chunkIndex+1
-	}
-	return data, nil
 }
 
 func (holder *Holder) removeCopy(name string) error {

@@ -13,6 +13,7 @@ import (
 
 const (
 	// A call gets no further range once it has maxCallRanges or maxCallBytes. Its holder reads them in sequence.
+	// A search has one call per holder, so that it sends its keys once.
 	maxCallRanges = 64
 	maxCallBytes  = 1 << 20
 	// callConcurrency lets the calls to all holders of a failed zone end together.
@@ -23,7 +24,11 @@ const (
 type Range struct {
 	Object       *state.Object
 	Offset, Size int64
+	// encodedKeys is not nil in a search, which selects the rows with those keys instead. Size then estimates its reads.
+	encodedKeys []byte
 }
+
+func (selected *Range) isSearch() bool { return selected.encodedKeys != nil }
 
 // rangeCall reads the ranges with the given indexes from one holder.
 type rangeCall struct {
@@ -54,11 +59,16 @@ func (client *Client) ReadRanges(ranges []Range) ([][]byte, error) {
 	}
 	// One damaged copy fails its whole call. Read also knows the bucket and the former workers, and names the failure.
 	for index, selected := range ranges {
-		if results[index] == nil {
-			var err error
-			if results[index], err = client.Read(selected.Object, selected.Offset, selected.Size); err != nil {
-				return results, err
-			}
+		var err error
+		switch {
+		case results[index] != nil:
+		case selected.isSearch():
+			results[index], err = client.readFromHolders(selected)
+		default:
+			results[index], err = client.Read(selected.Object, selected.Offset, selected.Size)
+		}
+		if err != nil {
+			return results, err
 		}
 	}
 	return results, nil
@@ -82,7 +92,7 @@ func (client *Client) planCalls(ranges []Range, candidates [][]*state.Worker) (c
 		}
 		holder := client.takeBestWorker(&candidates[index], selected.Object.Name, rankEqually)
 		call := openCalls[holder]
-		if call == nil || len(call.indexes) >= maxCallRanges || call.totalSize >= maxCallBytes {
+		if call == nil || !selected.isSearch() && (len(call.indexes) >= maxCallRanges || call.totalSize >= maxCallBytes) {
 			call = &rangeCall{holder: holder}
 			openCalls[holder], calls = call, append(calls, call)
 		}
@@ -111,7 +121,11 @@ func (client *Client) readHedged(call *rangeCall, ranges []Range, candidates [][
 			})
 		}
 	}
-	return runHedged(client, &client.readHedger, call.holder, hedge.Request[[][]byte]{
+	hedger := &client.readHedger
+	if ranges[0].isSearch() {
+		hedger = &client.searchHedger
+	}
+	return runHedged(client, hedger, call.holder, hedge.Request[[][]byte]{
 		Size: call.totalSize, SelectBackup: selectBackup,
 		Primary: func(cancellation *transport.Cancellation) ([][]byte, error) {
 			return client.runCall(cancellation, call, ranges)
@@ -129,18 +143,30 @@ func (call *rangeCall) selectRanges(ranges []Range) []Range {
 
 // runCall returns the data of each range of call, or nil and an error.
 func (client *Client) runCall(cancellation *transport.Cancellation, call *rangeCall, ranges []Range) ([][]byte, error) {
-	data, err := client.readCopies(cancellation, call.holder, call.selectRanges(ranges)...)
-	if err == nil && int64(len(data)) != call.totalSize {
-		err = fmt.Errorf("the response has %d bytes, expected %d", len(data), call.totalSize)
+	readParts := client.readParts
+	if ranges[0].isSearch() {
+		readParts = client.searchCopies
 	}
+	parts, err := readParts(cancellation, call, call.selectRanges(ranges))
 	if err != nil {
 		client.recordFailure(call.holder, cancellation)
 		return nil, err
 	}
+	return parts, nil
+}
+
+// readParts returns the data of each of ranges, which are those of call.
+func (client *Client) readParts(cancellation *transport.Cancellation, call *rangeCall, ranges []Range) ([][]byte, error) {
+	data, err := client.readCopies(cancellation, call.holder, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(data)) != call.totalSize {
+		return nil, fmt.Errorf("the response has %d bytes, expected %d", len(data), call.totalSize)
+	}
 	parts := make([][]byte, len(call.indexes))
-	for position, index := range call.indexes {
-		size := ranges[index].Size
-		parts[position], data = data[:size:size], data[size:]
+	for index, selected := range ranges {
+		parts[index], data = data[:selected.Size:selected.Size], data[selected.Size:]
 	}
 	return parts, nil
 }
@@ -154,10 +180,18 @@ func (client *Client) readCopies(cancellation *transport.Cancellation, worker *s
 		request = codec.AppendVarints(request, selected.Object.Size, selected.Offset, selected.Size)
 		totalSize += selected.Size
 	}
+	return client.callHolder(cancellation, worker, transport.MethodReadObject, (*Holder).handleRead, totalSize, request)
+}
+
+// callHolder calls method, or its handler if worker is this process, with the timeout for size bytes.
+func (client *Client) callHolder(
+	cancellation *transport.Cancellation, worker *state.Worker, method transport.Method,
+	handle func(*Holder, []byte) ([]byte, error), size int64, request []byte,
+) ([]byte, error) {
 	if client.isLocal(worker) {
-		return client.callLocalDisk(totalSize, func() ([]byte, error) { return client.local.handleRead(request) })
+		return client.callLocalDisk(size, func() ([]byte, error) { return handle(client.local, request) })
 	}
-	return client.environment.Network.CallCancelable(cancellation, worker.FormatTarget(), transport.MethodReadObject, computeTimeout(totalSize), request)
+	return client.environment.Network.CallCancelable(cancellation, worker.FormatTarget(), method, computeTimeout(size), request)
 }
 
 func (holder *Holder) handleRead(request []byte) ([]byte, error) {
