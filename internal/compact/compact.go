@@ -118,12 +118,12 @@ func mergeResults(tables []*sortedtable.Reader, addOutput func([]byte) error) er
 
 // Partition compacts one partition on one worker.
 type Partition struct {
-	environment   *state.Environment
-	objects       *object.Client
-	index         int
-	readSummary   decide.SummaryReader
-	uploadAge     time.Duration
-	nextCheckTime time.Duration
+	environment      *state.Environment
+	objects          *object.Client
+	index            int
+	newSummaryReader decide.SummaryReaderFactory
+	uploadAge        time.Duration
+	nextCheckTime    time.Duration
 	// failure is the result of Advance until nextCheckTime. The checks have failed since the uptime failingSince.
 	failure      error
 	failingSince time.Duration
@@ -136,9 +136,9 @@ type Partition struct {
 }
 
 // NewPartition returns the partition with the given index. uploadAge is 0 without object storage.
-func NewPartition(environment *state.Environment, objects *object.Client, index int, readSummary decide.SummaryReader, uploadAge time.Duration) *Partition {
+func NewPartition(environment *state.Environment, objects *object.Client, index int, newSummaryReader decide.SummaryReaderFactory, uploadAge time.Duration) *Partition {
 	return &Partition{
-		environment: environment, objects: objects, index: index, readSummary: readSummary, uploadAge: uploadAge,
+		environment: environment, objects: objects, index: index, newSummaryReader: newSummaryReader, uploadAge: uploadAge,
 		nextFullReadTimes: map[state.Collection]time.Duration{}, needsPacking: map[state.Collection]bool{},
 	}
 }
@@ -308,8 +308,9 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	}
 	contents.HasOnlyKeptTraces = true
 	hasForgottenKeep := partition.findForgottenKeeps(snapshot, inputs[0], tables[0])
+	readSummary := partition.newSummaryReader(inputs[0])
 	data, err := removeExpiredSpans(tables, &contents, hasForgottenKeep, func(id otlp.TraceID) (decide.Summary, error) {
-		return partition.readConfirmedSummary(snapshot, id)
+		return readConfirmedSummary(readSummary, snapshot, id)
 	})
 	if err == nil {
 		err = addOutput(data)

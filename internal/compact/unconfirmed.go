@@ -16,8 +16,8 @@ func isConfirmed(snapshot *state.Snapshot, decidedCut int64) bool {
 }
 
 // readConfirmedSummary fails if this worker's memory of the partition is older than the snapshot's ConfirmingCut.
-func (partition *Partition) readConfirmedSummary(snapshot *state.Snapshot, id otlp.TraceID) (decide.Summary, error) {
-	summary, err := partition.readSummary(id, snapshot.Coordinator.ReleasedCut)
+func readConfirmedSummary(readSummary decide.SummaryReader, snapshot *state.Snapshot, id otlp.TraceID) (decide.Summary, error) {
+	summary, err := readSummary(id, snapshot.Coordinator.ReleasedCut)
 	if err == nil && !isConfirmed(snapshot, summary.DecidedCut) {
 		err = fmt.Errorf("decide is at cut %d, expected %d", summary.DecidedCut, snapshot.Coordinator.ConfirmingCut)
 	}

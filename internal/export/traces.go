@@ -47,8 +47,8 @@ var errNeedsEarlierBlocks = errors.New("a trace began before the catalog entries
 // blockSource has one unit for each block that store has written.
 type blockSource struct {
 	*Partition
-	queries     *query.Service
-	readSummary decide.SummaryReader
+	queries          *query.Service
+	newSummaryReader decide.SummaryReaderFactory
 	// idleRevision is a revision at which no block was unsent.
 	idleRevision meta.Revision
 	// firstTime is where catalog reads start. Invariant: it is at most FindMaxFirstSeen of every unsent or future
@@ -61,9 +61,9 @@ type blockSource struct {
 }
 
 // NewTracePartition returns one partition of the forwarding of stored spans.
-func NewTracePartition(environment *state.Environment, objects *object.Client, index int, send Sender, queries *query.Service, readSummary decide.SummaryReader) *Partition {
+func NewTracePartition(environment *state.Environment, objects *object.Client, index int, send Sender, queries *query.Service, newSummaryReader decide.SummaryReaderFactory) *Partition {
 	partition := newPartition(environment, objects, state.KindForward, index, send)
-	partition.source = &blockSource{Partition: partition, queries: queries, readSummary: readSummary, layout: environment.GetLayout()}
+	partition.source = &blockSource{Partition: partition, queries: queries, newSummaryReader: newSummaryReader, layout: environment.GetLayout()}
 	return partition
 }
 
@@ -144,13 +144,13 @@ func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 func (source *blockSource) newBlockUnit(
 	snapshot *state.Snapshot, block *state.Object, encode func(*traceEncoder, api.Trace, []traceblock.StoredSpan) error,
 ) *unit {
-	readSummary := source.limitSummaryReader(source.firstTime, block)
+	firstTime := source.firstTime
 	return &unit{
 		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
 		visitItems: func(visit itemVisitor) error {
 			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
 			visitTrace := func(status api.Trace, spans []traceblock.StoredSpan) error { return encode(&encoder, status, spans) }
-			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, visitTrace)
+			return source.queries.ScanBlockStatuses(snapshot, block, source.limitSummaryReader(firstTime, block), visitTrace)
 		},
 	}
 }
@@ -158,8 +158,9 @@ func (source *blockSource) newBlockUnit(
 // limitSummaryReader returns a reader that fails for a trace of block that can have spans before the catalog read from firstTime.
 // The next read then covers twice that trace's age, which bounds the number of reads per block.
 func (source *blockSource) limitSummaryReader(firstTime int64, block *state.Object) decide.SummaryReader {
+	readSummary := source.newSummaryReader(block)
 	return func(id otlp.TraceID, minCut int64) (decide.Summary, error) {
-		summary, err := source.readSummary(id, minCut)
+		summary, err := readSummary(id, minCut)
 		if err == nil && summary.FirstSeen < firstTime {
 			source.firstTime, err = summary.FirstSeen-max(block.FindMaxFirstSeen()-summary.FirstSeen, 0), errNeedsEarlierBlocks
 		}

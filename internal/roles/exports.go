@@ -110,7 +110,7 @@ func (worker *worker) getExportPartition(settings *state.WorkerSettings, key exp
 	case set.partitions[key] != nil || !settings.HasExport(&environment.Self, key.kind):
 	case key.kind == state.KindForward:
 		set.partitions[key] = export.NewTracePartition(
-			environment, node.objects, key.index, set.destinations.Traces, node.queries, worker.deciders.ReadSummary)
+			environment, node.objects, key.index, set.destinations.Traces, node.queries, worker.deciders.NewSummaryReader)
 	default:
 		if set.histories[key.kind] == nil {
 			set.histories[key.kind] = export.NewRuleHistory(environment, key.kind)

@@ -31,7 +31,7 @@ func (worker *worker) startTraceTasks(index int) {
 	node, environment := worker.node, worker.node.environment
 	worker.startDecideTask(index)
 	worker.startConsumerTask("store", index, store.NewPartition(environment, node.objects, worker.rules, index))
-	compactor := compact.NewPartition(environment, node.objects, index, worker.deciders.ReadSummary, node.uploadAge)
+	compactor := compact.NewPartition(environment, node.objects, index, worker.deciders.NewSummaryReader, node.uploadAge)
 	worker.startPartitionTask("compact", index, compactor.Advance)
 	uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
 	worker.uploaders.appendElement(uploader)

@@ -19,8 +19,9 @@ const maxSearchedTraceCount = 1 << 18
 // It is nil for an empty list.
 type archiveSearch func(traceIDs [][]byte) ([]object.Row, error)
 
-// findRows calls visit with the index in traces, and the rows, of each trace that has any. The IDs must be distinct.
-func (search archiveSearch) findRows(traces []traceState, visit func(index int, rows []traceState)) error {
+// addArchivedStates adds the earlier state of each trace, if any, to what has been seen since it left memory. It ignores
+// the rows of a backup if omitsRestoredRows. The IDs must be distinct. After an error, only some of traces have changed.
+func (search archiveSearch) addArchivedStates(traces []traceState, initialRatio float64, omitsRestoredRows bool) error {
 	if search == nil || len(traces) == 0 {
 		return nil
 	}
@@ -43,19 +44,11 @@ func (search archiveSearch) findRows(traces []traceState, visit func(index int, 
 			return fmt.Errorf("decode the archived state of trace %s: %w", rows[0].id, decoder.Err())
 		}
 		if position+1 == len(found) || found[position+1].KeyIndex != row.KeyIndex {
-			visit(indexes[row.KeyIndex], rows)
+			traces[indexes[row.KeyIndex]].addArchivedRows(rows, initialRatio, omitsRestoredRows)
 			rows = rows[:0]
 		}
 	}
 	return nil
-}
-
-// addArchivedStates adds the earlier state of each trace, if any, to what has been seen since it left memory. It
-// ignores the rows of a backup if omitsRestoredRows. After an error, only some of traces have changed.
-func (search archiveSearch) addArchivedStates(traces []traceState, initialRatio float64, omitsRestoredRows bool) error {
-	return search.findRows(traces, func(index int, rows []traceState) {
-		traces[index].addArchivedRows(rows, initialRatio, omitsRestoredRows)
-	})
 }
 
 // addArchivedRows adds all rows of the trace. One that returned to memory was archived again, with a cumulative count.

@@ -64,42 +64,94 @@ func callPartition[Response any](
 }
 
 func (service *Service) handleSummary(request summaryRequest) (Summary, error) {
-	hasDecided := func(table *verdictTable) bool { return table.progressCut >= request.MinCut }
-	served, err := service.waitForPublication(request.Partition, catchUpTimeout, hasDecided)
+	summaries, err := service.readSummaries(request.Partition, request.MinCut, []otlp.TraceID{request.TraceID})
 	if err != nil {
 		return Summary{}, err
 	}
+	return summaries[0], nil
+}
+
+// traceView is a copy of some traces of a memory, and of all else that their summaries need, at one time.
+type traceView struct {
+	memory        *memory
+	traces        []traceState
+	archive       archiveSearch
+	watermark     state.Watermark
+	hasRestore    bool
+	restoreEndCut int64
+}
+
+// copyTraces returns the traces with the given IDs, from a partition that has decided the cut minCut.
+func (service *Service) copyTraces(partition int, minCut int64, ids []otlp.TraceID) (traceView, error) {
+	hasDecided := func(table *verdictTable) bool { return table.progressCut >= minCut }
+	served, err := service.waitForPublication(partition, catchUpTimeout, hasDecided)
+	if err != nil {
+		return traceView{}, err
+	}
 	if !hasDecided(served.table) {
-		return Summary{}, fmt.Errorf("partition %d has not decided cut %d", request.Partition, request.MinCut)
+		return traceView{}, fmt.Errorf("partition %d has not decided cut %d", partition, minCut)
 	}
 	loaded := served.memory
-	trace := traceState{id: request.TraceID, firstSeen: math.MaxUint32, isUnchecked: true}
 	loaded.mutex.Lock()
-	if index, exists := loaded.findTrace(request.TraceID); exists {
-		trace = loaded.traces[index]
-		trace.sample = trace.getCommittedSample()
+	defer loaded.mutex.Unlock()
+	view := traceView{
+		memory: loaded, traces: make([]traceState, len(ids)), archive: loaded.archive, watermark: loaded.watermark,
+		hasRestore: loaded.hasRestore, restoreEndCut: cmp.Or(loaded.restoreEndCut, loaded.watermark.Cut),
 	}
-	archive, watermark := loaded.archive, loaded.watermark
-	hasRestore, restoreEndCut := loaded.hasRestore, cmp.Or(loaded.restoreEndCut, watermark.Cut)
-	isServed := service.GetPartition(request.Partition).published.Load().memory == loaded && digest.HashTrace(&request.TraceID).IsInRange(loaded.hashes)
-	loaded.mutex.Unlock()
-	if !isServed { // A replay may have advanced the watermark, but not yet the trace. After a fork, a child has it.
-		return Summary{}, buildNotLoadedError(request.Partition)
-	}
-	if trace.isUnchecked || (trace.flags&flagRestored == 0 && hasRestore) {
-		traces := []traceState{trace}
-		if err = archive.addArchivedStates(traces, loaded.initialRatio, false); err != nil {
-			loaded.hasFailedSearch.Store(true)
+	isServed := service.GetPartition(partition).published.Load().memory == loaded
+	for position, id := range ids {
+		trace := traceState{id: id, firstSeen: math.MaxUint32, isUnchecked: true}
+		if index, exists := loaded.findTrace(id); exists {
+			trace = loaded.traces[index]
+			trace.sample = trace.getCommittedSample()
 		}
-		trace = traces[0]
+		view.traces[position], isServed = trace, isServed && digest.HashTrace(&id).IsInRange(loaded.hashes)
 	}
-	if trace.flags&flagRestored == 0 {
-		restoreEndCut = 0
+	if !isServed { // A replay may have advanced the watermark, but not yet the trace. After a fork, a child has it.
+		return traceView{}, buildNotLoadedError(partition)
 	}
-	return Summary{
-		AsOf: watermark.CoveredTime, DecidedCut: watermark.Cut, RestoreEndCut: restoreEndCut,
+	return view, nil
+}
+
+func (view *traceView) needsArchive(trace *traceState) bool {
+	return trace.isUnchecked || trace.flags&flagRestored == 0 && view.hasRestore
+}
+
+func (view *traceView) buildSummary(trace *traceState) Summary {
+	summary := Summary{
+		AsOf: view.watermark.CoveredTime, DecidedCut: view.watermark.Cut,
 		LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
 		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: findKeepReason(trace.flags, trace.sample),
-		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: loaded.indexedSince, SampleRatio: float32(trace.sample),
-	}, err
+		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: view.memory.indexedSince, SampleRatio: float32(trace.sample),
+	}
+	if trace.flags&flagRestored != 0 {
+		summary.RestoreEndCut = view.restoreEndCut
+	}
+	return summary
+}
+
+// readSummaries returns the summary of each of ids, which must be distinct. It searches the archive at most once.
+func (service *Service) readSummaries(partition int, minCut int64, ids []otlp.TraceID) ([]Summary, error) {
+	view, err := service.copyTraces(partition, minCut, ids)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]Summary, len(ids))
+	var searched []traceState
+	var positions []int
+	for position := range view.traces {
+		if trace := &view.traces[position]; view.needsArchive(trace) {
+			searched, positions = append(searched, *trace), append(positions, position)
+		} else {
+			summaries[position] = view.buildSummary(trace)
+		}
+	}
+	if err := view.archive.addArchivedStates(searched, view.memory.initialRatio, false); err != nil {
+		view.memory.hasFailedSearch.Store(true)
+		return nil, err
+	}
+	for index, position := range positions {
+		summaries[position] = view.buildSummary(&searched[index])
+	}
+	return summaries, nil
 }
