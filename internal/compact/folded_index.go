@@ -92,7 +92,12 @@ func (partition *Partition) advanceFoldedIndex(
 	replaced, err := partition.selectExpiredFoldedObjects(snapshot, index, objects, retentionSeconds)
 	if err == nil && len(replaced) == 0 {
 		periodSeconds := retentionSeconds / state.RetentionDivisor
-		replaced = selectFoldedInputs(objects, snapshot.Coordinator.ClusterTime, periodSeconds)
+		now := snapshot.Coordinator.ClusterTime
+		if seconds := computePostponement(snapshot, time.Duration(periodSeconds)*time.Second); seconds > 0 {
+			now -= seconds
+			objects = slices.DeleteFunc(objects, func(stored *state.Object) bool { return stored.MaxTime > now })
+		}
+		replaced = selectFoldedInputs(objects, now, periodSeconds)
 		err = partition.mergeFoldedObjects(attempt, index, replaced)
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -104,6 +105,7 @@ func (memory *memory) checkNewTraces() error {
 }
 
 func (partition *Partition) checkNewTraces(loaded *memory) error {
+	defer partition.environment.StartWait(steptime.Decide, steptime.Fetching)()
 	if err := loaded.checkNewTraces(); err != nil {
 		// An archive object may have moved.
 		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))

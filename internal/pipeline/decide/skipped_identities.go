@@ -14,8 +14,8 @@ import (
 // at once if a digest needs them. No digest is applied to a set that may be incomplete.
 const (
 	recentWindowCount = 2
-	// maxBackfillBytes limits how long reading skipped identities delays the next cut.
-	maxBackfillBytes = 128 << 20
+	// maxBackfillBytes limits how long reading skipped identities delays the next cut: 0.5 s at 70 MB/s.
+	maxBackfillBytes = 32 << 20
 	noRequiredWindow = math.MaxInt64
 )
 

@@ -139,7 +139,10 @@ func (auditor *Auditor) Advance(snapshot *state.Snapshot) error {
 		auditor.progress.failure = auditor.runAudit()
 	}
 	progress := auditor.progress
-	hasMovedCopy, err := progress.takeovers.runTakeovers(auditor.maintainer.client)
+	if len(progress.takeovers.pending) == 0 {
+		return cmp.Or(progress.failure, progress.takeovers.failure)
+	}
+	hasMovedCopy, err := progress.takeovers.runTakeovers(auditor.maintainer.client, selectTakeoverConcurrency(snapshot))
 	if hasMovedCopy && len(progress.takeovers.pending) == 0 {
 		auditor.hasUrgent.Store(true) // The replaced holders learn of their garbage.
 	}

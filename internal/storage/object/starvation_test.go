@@ -67,7 +67,7 @@ func TestUnreadableObjectsDoNotStarveTakeovers(t *testing.T) {
 	var queue takeoverQueue
 	for range 3 {
 		queue.planTakeovers(maintainer.newTakeoverPlanner(holder.environment.View.Get()), listMostlyLostObjects("removed"), nil)
-		if _, err := queue.runTakeovers(maintainer.client); err == nil {
+		if _, err := queue.runTakeovers(maintainer.client, takeoverConcurrency); err == nil {
 			t.Error("the takeovers have succeeded, expected the failure of an unreadable object")
 		}
 	}

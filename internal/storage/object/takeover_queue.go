@@ -17,6 +17,15 @@ import (
 // and the commit of different copies overlap.
 const takeoverConcurrency = 4
 
+// selectTakeoverConcurrency leaves most of the network to a pipeline that catches up. Repairs never stop, because an
+// overload can last, and the objects may have only one copy.
+func selectTakeoverConcurrency(snapshot *state.Snapshot) int {
+	if snapshot.IsCatchingUp() {
+		return 1
+	}
+	return takeoverConcurrency
+}
+
 // takeover asks its receiver to become Entry.Holders[Index].
 type takeover struct {
 	Key      string        `json:"key"`
@@ -88,7 +97,7 @@ func (queue *takeoverQueue) discardIfOutdated(planner *takeoverPlanner) bool {
 }
 
 // runTakeovers starts takeovers for up to MaintenanceInterval. A failed one waits for the next plan.
-func (queue *takeoverQueue) runTakeovers(client *Client) (hasMovedCopy bool, err error) {
+func (queue *takeoverQueue) runTakeovers(client *Client, concurrency int) (hasMovedCopy bool, err error) {
 	environment := client.environment
 	deadline := environment.Scheduler.Uptime() + MaintenanceInterval
 	var mutex sync.Mutex
@@ -103,7 +112,7 @@ func (queue *takeoverQueue) runTakeovers(client *Client) (hasMovedCopy bool, err
 		queue.cursor = next.name
 		return next, true
 	}
-	laneCount := min(len(queue.pending), takeoverConcurrency)
+	laneCount := min(len(queue.pending), concurrency)
 	_ = platform.RunParallel(environment.Scheduler, laneCount, laneCount, func(int) error {
 		for next, isPresent := takeNext(); isPresent; next, isPresent = takeNext() {
 			// The receiver may wait for its turn, try both holders, and write.

@@ -42,7 +42,7 @@ func (preload ArchivePreload) String() string {
 	return fmt.Sprintf("added %d archive objects with %d bytes, which their second holders now copy", preload.ObjectCount, preload.ByteCount)
 }
 
-// buildArchiveShards returns the shards of one day. Their filters and indexes, which decide loads, have their real size,
+// buildArchiveShards returns the shards of one day. Their filters and indexes, which their holders search, have their real size,
 // but each page has only one row, which no trace matches.
 func buildArchiveShards(traceCount int) (shards [][]byte) {
 	shardCount := max((traceCount+tracesPerShard-1)/tracesPerShard, minShardCount)
@@ -126,7 +126,7 @@ func writeObjectFile(dataDirectory, name string, data []byte) error {
 	return os.Rename(temporaryPath, filepath.Join(dataDirectory, roles.ObjectDirectory, object.FormatFileName(name)))
 }
 
-// rewriteCompactCursor makes the partition's decide load its archive again. A conflicting commit has the same effect.
+// rewriteCompactCursor makes the partition's decide list its archive again. A conflicting commit has the same effect.
 func rewriteCompactCursor(store meta.Store, partition int) error {
 	cursor := meta.Entry{Key: state.KindCompact.FormatName(partition).Key(), Value: state.Encode(state.CompactCursor{})}
 	entries, _, err := store.Read(meta.SelectKey(cursor.Key))

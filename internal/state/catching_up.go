@@ -1,0 +1,12 @@
+package state
+
+import "time"
+
+// catchUpLag exceeds the time from a cut to its last merge in a cluster that keeps pace.
+const catchUpLag = 25 * time.Second
+
+// IsCatchingUp reports whether the readable streams have a backlog. Work that can wait then yields to the pipeline.
+func (snapshot *Snapshot) IsCatchingUp() bool {
+	lagSeconds := snapshot.Coordinator.Latest.GetProgress().CoveredTime - snapshot.FindProgress(KindMerge).CoveredTime
+	return lagSeconds > ToSeconds(snapshot.Settings.FlushInterval+catchUpLag)
+}
