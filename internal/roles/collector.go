@@ -143,6 +143,7 @@ func (collector *collector) reduceAssignedStreams() error {
 func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	collector.ingester.HandlePoll(poll.View, report)
 	uptime := collector.node.environment.Scheduler.Uptime()
+	collector.ingester.Quotas.ApplyDirective(poll.Teams, uptime)
 	collector.limiter.ObserveBacklogAge(poll.BacklogAge, uptime)
 	collector.ruleLoadDeadline.CompareAndSwap(0, int64(uptime+ruleLoadTimeout))
 	isWithinDeadline := int64(uptime) < collector.ruleLoadDeadline.Load()

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -16,11 +17,13 @@ import (
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
+	"github.com/spanfold/spanfold/internal/teams/quota"
 )
 
 // Ingester is the otlp.Sink of a collector.
 type Ingester struct {
 	Statistics Statistics
+	Quotas     quota.Gate
 
 	environment *state.Environment
 	groups      grouper
@@ -30,6 +33,7 @@ type Ingester struct {
 	activity    activityLog
 	history     readinessHistory
 	digesters   sync.Pool
+	owners      atomic.Pointer[ownerCache]
 }
 
 // NewIngester returns an ingester that appends to appender, and leaves the parsed spans in chains.
@@ -55,6 +59,9 @@ type admission struct {
 	newestEndTime                                 int64
 	firstRejectedEndTime                          int64
 	rejections                                    requestRejections
+	// overQuotaCount spans were removed from the request, for quotaCause.
+	overQuotaCount int64
+	quotaCause     string
 }
 
 func (result *admission) buildOutcome() (otlp.Outcome, error) {
@@ -66,7 +73,11 @@ func (result *admission) buildOutcome() (otlp.Outcome, error) {
 		causes = append(causes, fmt.Sprintf("%d spans are out of window (first: end time %d): admissible end times are [%d, %d) in Unix seconds",
 			result.outOfWindowCount, result.firstRejectedEndTime, result.minEndTime, result.maxEndTime))
 	}
-	outcome := otlp.Outcome{AcceptedSpanCount: result.admittedCount, RejectedSpanCount: result.invalidCount + result.outOfWindowCount, Message: strings.Join(causes, "; ")}
+	if result.overQuotaCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d spans are above a quota, in a request with other teams' spans: %s", result.overQuotaCount, result.quotaCause))
+	}
+	rejectedCount := result.invalidCount + result.outOfWindowCount + result.overQuotaCount
+	outcome := otlp.Outcome{AcceptedSpanCount: result.admittedCount, RejectedSpanCount: rejectedCount, Message: strings.Join(causes, "; ")}
 	if outcome.AcceptedSpanCount == 0 && outcome.RejectedSpanCount > 0 {
 		return outcome, fmt.Errorf("%w: %s", otlp.ErrRejected, outcome.Message)
 	}
@@ -150,7 +161,15 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 
 // Submit implements otlp.Sink.
 func (ingester *Ingester) Submit(request []byte, complete otlp.Completion) {
-	ingester.groups.addRequest(&submission{ingester: ingester, request: request, complete: complete})
+	var shares teamShares
+	if set := ingester.rollout.Current().Teams; set != nil {
+		var err error
+		if request, shares, err = ingester.applyQuotas(set, request); err != nil {
+			complete(otlp.Outcome{}, err) // Without RecordRefusal, because one team must not hold back the admission floor.
+			return
+		}
+	}
+	ingester.groups.addRequest(&submission{ingester: ingester, request: request, shares: shares, complete: complete})
 }
 
 // Flush implements otlp.Sink.
@@ -160,6 +179,7 @@ func (ingester *Ingester) Flush() { ingester.groups.closeOpenGroups() }
 type submission struct {
 	ingester  *Ingester
 	request   []byte
+	shares    teamShares
 	complete  otlp.Completion
 	admission admission
 	isRetry   bool
@@ -201,6 +221,7 @@ func (submitted *submission) finish(err error) {
 		submitted.complete(otlp.Outcome{}, err)
 		return
 	}
+	ingester.chargeTeams(submitted.shares, &submitted.admission)
 	ingester.Statistics.AcceptedSpanCount.Add(submitted.admission.admittedCount)
 	ingester.Statistics.addRejections(ingester.environment.Scheduler, &submitted.admission.rejections)
 	submitted.complete(submitted.admission.buildOutcome())

@@ -121,6 +121,7 @@ func TestOnlyNodeRefusalEndsConnectionOfCall(t *testing.T) {
 	}{
 		"malformed":       {otlp.ErrMalformed, otlp.Accepting, connectivity.Ready},
 		"rejected":        {otlp.ErrRejected, otlp.Accepting, connectivity.Ready},
+		"quota":           {otlp.ErrQuotaExceeded, otlp.Accepting, connectivity.Ready},
 		"cluster refusal": {errors.New("the workers are full"), otlp.ClusterRefusing, connectivity.Ready},
 		"append timeout":  {errors.New("timeout"), otlp.Accepting, connectivity.Idle},
 	} {
