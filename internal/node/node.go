@@ -267,7 +267,7 @@ func (process *process) startClientServers(
 		mux.Handle(tempoapi.PathPrefix, tempoapi.NewHandler(pipelineNode.Query()))
 		mux.Handle(promapi.PathPrefix, promapi.NewHandler(pipelineNode.Query(), config.PromQL))
 		handler := httpapi.RequireFormedCluster(newFormationCheck(store), mux)
-		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, nil, handler))
+		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, pipelineNode.Query().ReadTeams, handler))
 	}
 	if config.hasRole(state.RoleCollector) {
 		err = errors.Join(err, process.startReceiver(ctx, pipelineNode.Sink()))

@@ -74,7 +74,14 @@ func (finder *TraceFinder) Release() {
 }
 
 // VisitTrace is like the function of that name.
-func (finder *TraceFinder) VisitTrace(id otlp.TraceID, visit func([]StoredSpan) error) (err error) {
+func (finder *TraceFinder) VisitTrace(id otlp.TraceID, visit func([]StoredSpan) error) error {
+	if finder.Reader != nil {
+		return finder.visitInVisibleOrder(id, maxSortedBytes, visit)
+	}
+	return finder.visitInStoredOrder(id, visit)
+}
+
+func (finder *TraceFinder) visitInStoredOrder(id otlp.TraceID, visit func([]StoredSpan) error) (err error) {
 	if !MayContainTrace(finder.Block, id) {
 		return nil
 	}

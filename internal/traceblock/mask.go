@@ -8,7 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/teams"
 )
 
-// This file is the only place that hides the spans of other teams from a teams.Reader. Scans and lookups both pass
+// This file is the only place that masks the spans of other teams for a teams.Reader. Scans and lookups both pass
 // through it, so no evaluator, and no cache above the stored pages, gets a hidden field.
 
 // spanMasker masks spans for one reader. It is not safe for concurrent use.
@@ -93,15 +93,19 @@ func encodeMaskedSpan(span *otlp.Span) []byte {
 	return encoded
 }
 
-// MaskSpans masks those of spans that reader does not own, in place. It serves spans that are not in a block yet.
-func MaskSpans(reader *teams.Reader, spans []StoredSpan) (err error) {
+// MaskSpans masks and sorts spans that are not in a block yet, in place. It does nothing if reader is nil.
+func MaskSpans(reader *teams.Reader, spans []StoredSpan) error {
+	if reader == nil {
+		return nil
+	}
 	masker := newSpanMasker(reader)
-	for index := 0; masker != nil && index < len(spans); index++ {
-		if maskErr := masker.maskStoredSpan(&spans[index]); maskErr != nil {
-			err = maskErr
+	for index := range spans {
+		if err := masker.maskStoredSpan(&spans[index]); err != nil {
+			return err
 		}
 	}
-	return err
+	SortMaskedSpans(spans)
+	return nil
 }
 
 // HasOwnSpan reports whether one of spans is not masked.

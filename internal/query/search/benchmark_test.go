@@ -162,6 +162,7 @@ func measureReads(b *testing.B, table *sortedtable.Reader, spanCount int) {
 		}
 		return nil
 	})
+	measureTeamReads(b, table, ids[0], spanCount)
 	cache := traceblock.NewPageCache()
 	measureCPUTime(b, "cached lookup", "trace", lookupCount, func() [][]byte {
 		for index := range lookupCount {

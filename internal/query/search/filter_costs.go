@@ -51,7 +51,12 @@ func (current *operation) estimateCosts(query TraceQuery, blocks []*state.Object
 	sample := slices.DeleteFunc(slices.Clone(blocks[:min(len(blocks), firstBlockCount)]), func(block *state.Object) bool {
 		return block.IsUploaded() != blocks[0].IsUploaded()
 	})
-	slices.SortStableFunc(sample, func(left, right *state.Object) int { return cmp.Compare(right.Size, left.Size) })
+	slices.SortStableFunc(sample, func(left, right *state.Object) int {
+		if current.reader != nil { // A block's size depends on hidden values.
+			return cmp.Compare(right.SpanCount, left.SpanCount)
+		}
+		return cmp.Compare(right.Size, left.Size)
+	})
 	defer func(coverage Coverage) { current.coverage = coverage }(current.coverage)
 	costs = make([]float64, conditionCount)
 	_, err = scanBlocks(current, scanRequest[string, []float64]{

@@ -97,7 +97,11 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 	if isStored && searcher.findExpiry(snapshot).hidesTrace(summary, blocks, found) {
 		return nil, nil
 	}
-	return slices.Concat(found...), nil
+	spans := slices.Concat(found...)
+	if searcher.reader != nil { // The division into blocks depends on the sizes of hidden values.
+		traceblock.SortMaskedSpans(spans)
+	}
+	return spans, nil
 }
 
 // searchBlocks returns the spans of one trace in each of blocks.

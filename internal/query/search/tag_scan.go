@@ -73,6 +73,9 @@ type tagCollector struct {
 	isAdded map[Tag]bool
 	// redundantSpanCount counts the spans since the last new tag.
 	redundantSpanCount int
+	// The current trace of addSpanOfTeam has traceID, and traceSpanCount spans so far.
+	traceID        otlp.TraceID
+	traceSpanCount int
 }
 
 // addIndexedNames reports whether the block's list of names has the answer to query, which has no filter.
@@ -138,6 +141,9 @@ func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (ta
 		scan.projection.AddField(source.Field)
 	}
 	err = scan.visitMatches(filter, func(cursor *traceblock.Cursor) error {
+		if scan.reader != nil {
+			return collector.addSpanOfTeam(cursor, sources, checkLimits)
+		}
 		for _, source := range sources {
 			source.Evaluate(cursor)
 		}
@@ -145,6 +151,22 @@ func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (ta
 		return checkLimits()
 	})
 	return collector.tags, err
+}
+
+// addSpanOfTeam applies the limits only between traces, because the order of a trace's spans depends on hidden values.
+func (collector *tagCollector) addSpanOfTeam(cursor *traceblock.Cursor, sources []*traceblock.Predicate, checkLimits func() error) error {
+	if id, _ := cursor.GetIdentity(); id != collector.traceID {
+		collector.redundantSpanCount += collector.traceSpanCount
+		if err := checkLimits(); err != nil {
+			return err
+		}
+		collector.traceID, collector.traceSpanCount = id, 0
+	}
+	for _, source := range sources {
+		source.Evaluate(cursor)
+	}
+	collector.traceSpanCount++
+	return nil
 }
 
 // readDistinctValues makes scan pass the distinct values of a span attribute to sources, instead of decoding the rows.

@@ -169,7 +169,7 @@ func (test *visibilityTest) isVisible(cursor *traceblock.Cursor) (_ bool, err er
 
 func (test *visibilityTest) findOwnSpan(id otlp.TraceID) (bool, error) {
 	if test.loader == nil {
-		test.loader = newTraceLoader(test.scan, new(spanset.Plan))
+		test.loader = newSpanLoader(test.scan)
 	}
 	visit := func(span spanset.Span) error {
 		if span.(*blockSpans).IsMasked() {

@@ -91,14 +91,19 @@ func (spans *blockSpans) ReadNode(node *spanset.Node) {
 
 // newTraceLoader returns a loader, which the caller must release.
 func newTraceLoader(scan *blockScan, plan *spanset.Plan) *traceLoader {
-	loader := &traceLoader{
-		Evaluator: spanset.NewEvaluator(plan, scan.checkDeadline), scan: scan, plan: plan, tests: newTestCache(scan.checkDeadline),
-	}
-	loader.projection.SetReader(scan.reader)
+	loader := newSpanLoader(scan)
+	loader.Evaluator, loader.plan, loader.tests = spanset.NewEvaluator(plan, scan.checkDeadline), plan, newTestCache(scan.checkDeadline)
 	for _, field := range plan.Fields {
 		loader.projection.AddField(locateField(field))
 	}
 	loader.trace = loader.visitSpans
+	return loader
+}
+
+// newSpanLoader is newTraceLoader for a caller that only visits spans, and evaluates nothing.
+func newSpanLoader(scan *blockScan) *traceLoader {
+	loader := &traceLoader{scan: scan, plan: new(spanset.Plan)}
+	loader.projection.SetReader(scan.reader)
 	return loader
 }
 

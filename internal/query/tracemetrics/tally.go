@@ -61,6 +61,13 @@ type cell struct {
 	ExemplarEndNanos uint64
 }
 
+// offerExemplar breaks a tie by the end time, because the order of the spans depends on values that a team cannot see.
+func (target *cell) offerExemplar(value float64, endUnixNanos uint64, id *otlp.TraceID) {
+	if value > target.Max || value == target.Max && endUnixNanos > target.ExemplarEndNanos {
+		target.Max, target.ExemplarID, target.ExemplarEndNanos = value, *id, endUnixNanos
+	}
+}
+
 // traceTotals are the unweighted sums of the last sampled trace of a cell.
 type traceTotals struct {
 	traceNumber int
@@ -189,9 +196,7 @@ func (tally *Tally) addValue(key cellKey, value float64, span *Span) (cellIndex 
 	if value < target.Min {
 		target.Min = value
 	}
-	if value > target.Max {
-		target.Max, target.ExemplarID, target.ExemplarEndNanos = value, span.TraceID, span.EndUnixNanos
-	}
+	target.offerExemplar(value, span.EndUnixNanos, &span.TraceID)
 	if weight <= 1 {
 		return cellIndex
 	}
@@ -262,9 +267,8 @@ func (tally *Tally) AddTally(other *Tally) {
 		cellIndexes[index] = tally.findCell(makeCellKey(groups[group], step, bucket))
 		target := &tally.cells[cellIndexes[index]]
 		target.addMoments(&source.Moments)
-		if target.Min = min(target.Min, source.Min); source.Max > target.Max {
-			target.Max, target.ExemplarID, target.ExemplarEndNanos = source.Max, source.ExemplarID, source.ExemplarEndNanos
-		}
+		target.Min = min(target.Min, source.Min)
+		target.offerExemplar(source.Max, source.ExemplarEndNanos, &source.ExemplarID)
 	}
 	tally.bins.roundValues(other.bins.droppedBits)
 	for _, added := range other.bins.bins {

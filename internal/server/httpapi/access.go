@@ -11,20 +11,25 @@ import (
 	"github.com/spanfold/spanfold/internal/teams"
 )
 
-// publicPatterns and accessPolicies, whose keys are http.ServeMux patterns, cover a node's HTTP ports, except OTLP's.
-// A route that none of them matches needs the admin scope. A team's token reaches only the routes that are listed one
-// by one, whose handlers must apply the teams.Reader of the request's context.
+// routeGroup is the http.ServeMux patterns that share a policy.
+type routeGroup struct {
+	policy   accessPolicy
+	patterns []string
+}
+
+// These are the access policy of a node's HTTP ports, except OTLP's. A route that is not listed needs the admin scope.
+// The scope read:TEAM reaches only teamRoutes, whose handlers must apply the teams.Reader of the request's context.
 var (
 	publicPatterns = []string{"GET /{$}", "GET /static/{name}", "GET /healthz", "GET /readyz"}
-	accessPolicies = []struct {
-		policy   accessPolicy
-		patterns []string
-	}{
+	clusterRoutes  = []routeGroup{
 		{requireScope(security.ScopeAdmin), []string{"/"}},
 		{requireScope(security.ScopeRead), []string{
 			"GET /spanfold/v1/windows", "GET /spanfold/v1/upgrade", "GET /spanfold/v1/settings", "GET /spanfold/v1/pipeline",
-			"/prometheus/", "/tempo/", "GET /metrics",
+			"GET /spanfold/v1/teams", "/prometheus/", "/tempo/", "GET /metrics",
 		}},
+		{permitRuleChange, []string{"POST /spanfold/v1/rules"}},
+	}
+	teamRoutes = []routeGroup{
 		{permitTeamRead, slices.Concat(
 			formatPatterns("GET /spanfold/v1/", "results", "traces/{id}", "traces/{id}/spans", "status", "usage"),
 			formatPatterns("GET /tempo/api/", "echo", "traces/{id}", "v2/traces/{id}", "search", "search/tags", "v2/search/tags",
@@ -36,13 +41,20 @@ var (
 		{permitRuleRead, []string{
 			"GET /spanfold/v1/rules", "GET /spanfold/v1/rules/{number}", "GET /spanfold/v1/rules/history", "POST /spanfold/v1/rules/diff",
 		}},
-		{permitRuleChange, []string{"POST /spanfold/v1/rules"}},
 	}
 	promQLPaths = []string{
 		"query", "query_range", "format_query", "query_exemplars", "series", "labels", "label/{name}/values", "metadata",
 		"status/buildinfo", "rules", "alerts",
 	}
 )
+
+// ListTeamPatterns returns the routes that the scope read:TEAM reaches. The test of the teams' isolation must cover each.
+func ListTeamPatterns() (patterns []string) {
+	for _, group := range teamRoutes {
+		patterns = append(patterns, group.patterns...)
+	}
+	return patterns
+}
 
 func formatPatterns(prefix string, paths ...string) (patterns []string) {
 	for _, path := range paths {
@@ -58,7 +70,7 @@ func RestrictAccess(guard security.Guard, readTeams TeamSource, next http.Handle
 	for _, pattern := range publicPatterns {
 		mux.Handle(pattern, next)
 	}
-	for _, entry := range accessPolicies {
+	for _, entry := range slices.Concat(clusterRoutes, teamRoutes) {
 		for _, pattern := range entry.patterns {
 			mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 				// Another site's page cannot load a response as a script or an image.

@@ -106,7 +106,7 @@ func (query MetricsQuery) compileLabels() func(trace *Trace, index int) []string
 	var readers []func(reference.Span) string
 	fields := query.groupFields
 	if query.function == "compare" {
-		fields = []string{"name", "kind", "status", "span.tier", "span.size", "resource.service.name", "event.type"}
+		fields = []string{"name", "kind", "status", "span.tier", "span.size", "resource.service.name", "resource.service.namespace", "event.type"}
 	}
 	for _, field := range fields {
 		readers = append(readers, compileLabel(field))

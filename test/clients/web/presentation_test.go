@@ -135,7 +135,7 @@ func TestPagePresentsResponses(t *testing.T) {
 		"large pipeline": checkLargePipeline, "repeated problems": checkRepeatedProblems, "changed rules": checkChangedRules,
 		"view state": checkViewState, "phone chart": checkPhoneChart, "large graph": checkLargeGraph, "costly error query": checkCostlyErrorQuery,
 		"service named nil": checkServiceNamedNil, "search input": checkSearchInput, "numeric suggestions": checkNumericSuggestions,
-		"unknown trace route": checkUnknownTraceRoute,
+		"unknown trace route": checkUnknownTraceRoute, "team token": checkTeamToken,
 	} {
 		t.Run(name, func(t *testing.T) { check(startProgrammableAPI(t), &browser{tb: t, ctx: shared.ctx}) })
 	}
@@ -300,6 +300,24 @@ func checkTokenScope(mock *programmableAPI, page *browser) {
 	page.sendKeys("dialog[open] input:invalid", "ingest"+kb.Enter)
 	page.sendKeys("dialog[open] input:invalid", "read"+kb.Enter)
 	page.waitForText(".trace-summary", "not stored it has expired")
+}
+
+func checkTeamToken(mock *programmableAPI, page *browser) {
+	mock.setResponse("/status", api.Status{Teams: []string{"shop"}, ClusterTime: mockTime, WindowSeconds: 10, Problems: []string{}, Nodes: []api.Node{}})
+	mock.setText("/windows", http.StatusForbidden, "permission denied")
+	mock.setText("/pipeline", http.StatusForbidden, "permission denied")
+	mock.setText("/rules/history", http.StatusOK, "")
+	for route, expected := range map[string]string{
+		"overview": "Sealed before", "rollout": "Rule sets", "windows": "reads only its teams", "pipeline": "reads only its teams",
+	} {
+		page.openURL("about:blank")
+		mock.openView(page, route)
+		page.waitForText("main", expected)
+		page.checkTexts("#error:not(:empty), dialog[open]")
+		if count := page.evaluateNumber(`[...document.querySelectorAll(".cluster-only")].filter((element) => element.checkVisibility()).length`); count != 0 {
+			page.tb.Errorf("view %s shows %v elements about the cluster, expected 0", route, count)
+		}
+	}
 }
 
 func checkRuleListRefresh(mock *programmableAPI, page *browser) {

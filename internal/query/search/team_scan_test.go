@@ -1,0 +1,161 @@
+package search
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/query/tracemetrics"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/teams"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/searchtest"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// teamScanner restricts a scanner as a worker does for a job with a reader.
+type teamScanner struct {
+	blockScanner
+	reader    *teams.Reader
+	isSampled bool
+}
+
+func (scanner teamScanner) getCondition() *traceblock.Condition {
+	return new(restrictCondition(scanner.reader, *scanner.blockScanner.getCondition(), scanner.isSampled))
+}
+
+func (scanner teamScanner) scanBlock(scan *blockScan) error {
+	scan.setReader(scanner.reader)
+	return scanner.blockScanner.scanBlock(scan)
+}
+
+func newTeamReader(tb testing.TB, teamsFile, name string) *teams.Reader {
+	set, err := teams.Parse("teams.yaml", teamsFile)
+	otlptest.CheckNoError(tb, err)
+	return set.NewReader(name)
+}
+
+// generateTeamTraces returns traces whose hidden values alone depend on markerSeed.
+func generateTeamTraces(traceCount int, markerSeed uint64) []ptrace.Traces {
+	parts := searchtest.GenerateTraces(rand.New(rand.NewPCG(1, 0)), traceCount, 3, time.UnixMilli(testEndMillis))
+	searchtest.PlantMarkers(rand.New(rand.NewPCG(markerSeed, 0)), parts)
+	return parts
+}
+
+func TestTeamQueriesEqualReferenceOverMaskedTraces(t *testing.T) {
+	random, parts, reader := rand.New(rand.NewPCG(2, 0)), generateTeamTraces(200, 1), newTeamReader(t, searchtest.TeamsFile, "shop")
+	tables, traces := storeParts(t, parts), slices.Collect(maps.Values(searchtest.GroupTraces(searchtest.MaskTraces(parts))))
+	if len(traces) > 180 {
+		t.Fatalf("%d of 200 traces are visible, expected at most 180", len(traces))
+	}
+	grid, resultCount := tracemetrics.NewGrid(testEndMillis-2000, testEndMillis+1000, 250), 0
+	for range 150 {
+		query := searchtest.GenerateQuery(random, random.IntN(3))
+		scanner, err := newTraceScanner(traceParameters{Filter: query.Text, Limit: MaxTraceLimit}, allTimes)
+		otlptest.CheckNoError(t, err)
+		scanTables(t, teamScanner{blockScanner: scanner, reader: reader}, allTimes, tables)
+		var actualIDs []string
+		for _, matched := range scanner.getResult().Overlapping {
+			actualIDs = append(actualIDs, matched.ID.String())
+		}
+		slices.Sort(actualIDs)
+		if expectedIDs := slices.Sorted(maps.Keys(query.ListResults(traces))); !slices.Equal(actualIDs, expectedIDs) {
+			t.Fatalf("%s matches the traces %v, expected %v", query.Text, actualIDs, expectedIDs)
+		}
+		metrics, actual := searchtest.GenerateMetricsQuery(random), searchtest.Results{}
+		for key, point := range indexPoints(aggregateAsTeam(t, metrics.Text, grid, 1, reader, tables), grid) {
+			actual[key] = point.Value
+		}
+		if difference := actual.FindDifference(metrics.Evaluate(traces, grid.StartMillis, grid.EndMillis, grid.StepMillis)); difference != "" {
+			t.Fatalf("%s: %s", metrics.Text, difference)
+		}
+		resultCount += min(len(actualIDs), 1) + min(len(actual), 1)
+	}
+	if resultCount < 150 {
+		t.Errorf("%d of 300 queries have a result, expected at least half", resultCount)
+	}
+}
+
+func aggregateAsTeam(tb testing.TB, text string, grid tracemetrics.Grid, stride int, reader *teams.Reader, tables []*sortedtable.Reader) []tracemetrics.Series {
+	expression, err := ParseMetrics(text)
+	otlptest.CheckNoError(tb, err)
+	aggregation := traceql.ListAggregations(expression)[0]
+	scanner, err := newMetricsScanner(metricsParameters{Query: aggregation.Text, Grid: grid, MayBeExact: true, Stride: stride}, allTimes)
+	otlptest.CheckNoError(tb, err)
+	scanTables(tb, teamScanner{scanner, reader, stride > 1}, TimeRange{Start: grid.StartMillis / 1000, End: grid.EndMillis / 1000}, tables)
+	series, _, err := scanner.(*metricsScanner).tally.BuildSeries(grid, float64(stride))
+	otlptest.CheckNoError(tb, err)
+	return tracemetrics.Evaluate(expression, map[*traceql.Aggregation][]tracemetrics.Series{aggregation: series}, grid)
+}
+
+func TestTeamTagsEqualThoseOfMaskedTraces(t *testing.T) {
+	parts, reader := generateTeamTraces(200, 1), newTeamReader(t, searchtest.TeamsFile, "shop")
+	tables, maskedTables := storeParts(t, parts), storeParts(t, searchtest.MaskTraces(parts))
+	queries := []TagQuery{{Scopes: slices.Collect(maps.Keys(partsByScope))}}
+	for _, text := range []string{
+		"span.tier", ".tier", "resource.tier", "resource.service.name", ".service.name", "resource.service.namespace", "name", "statusMessage",
+		"event:name", "event.type", "link.tier", "link:traceID", "instrumentation:name", "instrumentation.tier", "span:id",
+	} {
+		field, err := ParseField(text)
+		otlptest.CheckNoError(t, err)
+		queries = append(queries, TagQuery{Field: &field})
+	}
+	listTags := func(query TagQuery, reader *teams.Reader, tables []*sortedtable.Reader) []Tag {
+		scanner, err := newTagScanner(query, allTimes)
+		otlptest.CheckNoError(t, err)
+		scanTables(t, teamScanner{blockScanner: scanner, reader: reader}, allTimes, tables)
+		return scanner.getResult()
+	}
+	for _, query := range queries {
+		for _, query.Filter = range []string{"", `{ resource.tier = nil }`, `{ resource.service.name = "db" }`, `{ statusMessage = "" }`, `{ !(span.size > 2) }`} {
+			query.Limit = 1000
+			if actual, expected := listTags(query, reader, tables), listTags(query, nil, maskedTables); !slices.Equal(actual, expected) {
+				t.Errorf("field %v with the filter %q has the tags %v, expected %v", query.Field, query.Filter, actual, expected)
+			}
+		}
+	}
+}
+
+func TestTruncatedTagsIgnoreOrderOfHiddenValues(t *testing.T) {
+	field, err := ParseField("duration")
+	otlptest.CheckNoError(t, err)
+	for limit := 1; limit < 10; limit++ {
+		var results [2][]Tag
+		for index := range results {
+			scanner, err := newTagScanner(TagQuery{Field: &field, Limit: limit}, allTimes)
+			otlptest.CheckNoError(t, err)
+			restricted := teamScanner{blockScanner: scanner, reader: newTeamReader(t, searchtest.TeamsFile, "shop")}
+			scanTables(t, restricted, allTimes, storeParts(t, generateTeamTraces(20, uint64(index))))
+			results[index] = scanner.getResult()
+		}
+		if len(results[0]) <= limit || !slices.Equal(results[0], results[1]) {
+			t.Errorf("limit=%d gives the tags %v, expected two equal lists that exceed it", limit, results)
+		}
+	}
+}
+
+// A sample of the row groups and the choice of a plan both reach the response.
+func TestHiddenValuesSelectNoSampleAndNoPlan(t *testing.T) {
+	tables, reader := storeParts(t, generateTeamTraces(2000, 1)), newTeamReader(t, searchtest.TeamsFile, "shop")
+	var groupCounts []int
+	var costs []float64
+	for _, text := range []string{`{ span.tier = "marker-1" }`, `{ span.tier = "absent" }`} {
+		filter, err := ParseFilter(text)
+		otlptest.CheckNoError(t, err)
+		selection, err := traceblock.SelectGroups(tables[0], new(restrictCondition(reader, planCondition(filter), true)), 0, nil)
+		otlptest.CheckNoError(t, err)
+		scan := newUnboundedScan(tables[0])
+		scan.setReader(reader)
+		cost, err := estimateCost(scan, filter)
+		otlptest.CheckNoError(t, err)
+		groupCounts, costs = append(groupCounts, selection.CountGroups()), append(costs, cost)
+	}
+	if groupCounts[0] == 0 || groupCounts[0] != groupCounts[1] || costs[0] != costs[1] {
+		t.Errorf("a hidden and an absent value select %v row groups at the costs %v, expected equal positive numbers", groupCounts, costs)
+	}
+}
