@@ -21,6 +21,8 @@ const (
 	minSharedBytes       = 3
 	minSharingGroupCount = 3
 	maxDictionaryBytes   = 2 << 20
+
+	prefetchRowCount = 32
 )
 
 var maxTraceID = otlp.TraceID(bytes.Repeat([]byte{0xff}, traceIDBytes))
@@ -38,6 +40,8 @@ type blockWriter struct {
 	// hasIndex must be set before the first header or row is added.
 	hasIndex bool
 	index    indexWriter
+	// prefetchSink keeps the compiler from removing the loads that only fill the CPU cache.
+	prefetchSink uint32
 }
 
 // valueState is what the writer knows about one code. Row groups are numbered from 1 within a buffer.
@@ -131,6 +135,9 @@ func (writer *blockWriter) shareValues(order []uint32) {
 	batch, dictionary := writer.buffer.batch, &writer.dictionaries[valueDictionary]
 	values, hasEarlierValues := resetTable(writer.values, batch.CodeCount()), dictionary.totalBytes > 0
 	for position, rowIndex := range order {
+		if position%prefetchRowCount == 0 {
+			writer.prefetchRows(order[position:], values)
+		}
 		groupNumber := uint32(position/groupRowCount) + 1
 		for _, code := range getColumnCodes(batch, &batch.Rows[rowIndex]) {
 			state := &values[code]
@@ -161,11 +168,30 @@ func (writer *blockWriter) shareValues(order []uint32) {
 	writer.values = values
 }
 
+// prefetchRows loads the first rows of order into the CPU cache, with their codes and the states of those. The loads of
+// one loop do not depend on each other, so their cache misses overlap.
+func (writer *blockWriter) prefetchRows(order []uint32, values []valueState) {
+	batch, sum := writer.buffer.batch, uint32(0)
+	order = order[:min(len(order), prefetchRowCount)]
+	for _, rowIndex := range order {
+		sum += uint32(batch.Codes()[batch.Rows[rowIndex].FirstCode()]) + uint32(writer.buffer.annotations[rowIndex].reason)
+	}
+	for _, rowIndex := range order {
+		for _, code := range getColumnCodes(batch, &batch.Rows[rowIndex]) {
+			sum += values[code].groupNumber
+		}
+	}
+	writer.prefetchSink += sum
+}
+
 // beginGroup returns how many of the rows fit into one row group, and clears the entryNumber of their values.
 func (writer *blockWriter) beginGroup(order []uint32, groupNumber uint32) (rowCount int) {
 	const codeBytes = 4
 	batch, groupBytes := writer.buffer.batch, 0
 	for position, rowIndex := range order {
+		if position%prefetchRowCount == 0 {
+			writer.prefetchRows(order[position:], writer.values)
+		}
 		row := &batch.Rows[rowIndex]
 		codes := getColumnCodes(batch, row)
 		groupBytes += codeBytes * len(codes)

@@ -18,6 +18,8 @@ const (
 	hasResourceFlag = 1
 	// maskBits columns share one byte that marks those that differ from the base.
 	maskBits = 8
+	// prefetchRowCount rows are loaded into the CPU cache together.
+	prefetchRowCount = 16
 )
 
 // Encoder serializes rows. The zero value is usable, and it is not safe for concurrent use.
@@ -38,6 +40,8 @@ type Encoder struct {
 	shapeBases, nameBases []baseRow
 	rowCount              uint32
 	resource              Code // Of the last encoded row.
+	// prefetchSink keeps the compiler from removing the loads that only fill the CPU cache.
+	prefetchSink uint32
 }
 
 // baseRow copies what a later row needs of an encoded one, which saves a cache miss for its Row.
@@ -80,12 +84,42 @@ func (encoder *Encoder) encodeRows(batch *Batch, rowCount int, getRow func(posit
 	encoder.identities, encoder.codes, encoder.values = encoder.identities[:0], encoder.codes[:0], encoder.values[:0]
 	encoder.batch = batch
 	var identities identityState
-	for position := range rowCount {
-		row := getRow(position)
-		encoder.identities = identities.appendRow(encoder.identities, row)
-		encoder.addRow(row)
+	var rows [prefetchRowCount]*Row
+	for start := 0; start < rowCount; start += prefetchRowCount {
+		next := rows[:min(prefetchRowCount, rowCount-start)]
+		for index := range next {
+			next[index] = getRow(start + index)
+		}
+		encoder.prefetchRows(next)
+		for _, row := range next {
+			encoder.identities = identities.appendRow(encoder.identities, row)
+			encoder.addRow(row)
+		}
 	}
 	encoder.batch = nil
+}
+
+// prefetchRows loads the ordinals of rows, and the codes of their probable bases, into the CPU cache. No branch depends
+// on those loads, so their cache misses overlap.
+func (encoder *Encoder) prefetchRows(rows []*Row) {
+	batch, ordinals, bases, sum := encoder.batch, encoder.ordinals, encoder.nameBases, uint32(0)
+	if len(bases) == 0 {
+		return
+	}
+	var nameOrdinals [prefetchRowCount]uint32
+	for index, row := range rows {
+		codes := batch.GetCodes(row)
+		for _, code := range codes {
+			sum += ordinals[code]
+		}
+		nameOrdinals[index] = ordinals[codes[min(1, len(codes)-1)]]
+	}
+	const codesPerCacheLine = 16
+	for _, ordinal := range nameOrdinals[:len(rows)] {
+		firstCode := int(bases[min(ordinal-1, uint32(len(bases)-1))].firstCode)
+		sum += uint32(batch.codes[firstCode] + batch.codes[min(firstCode+codesPerCacheLine, len(batch.codes)-1)])
+	}
+	encoder.prefetchSink += sum
 }
 
 // selectBase returns the last row with the shape and name of the next one, or else with its shape.

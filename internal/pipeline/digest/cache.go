@@ -27,7 +27,7 @@ const (
 type chunk struct {
 	start, end int64
 	createdAt  time.Duration
-	partitions []Encoder
+	partitions [][]byte
 	// responseBytes is the size of a relay's chunk.
 	responseBytes int
 }
@@ -51,7 +51,9 @@ type streamCache struct {
 	lock      platform.Lock
 	reader    *stream.Reader
 	records   RecordReader
-	chunks    []*chunk // In creation order.
+	// encoders is reused for each chunk, by hash range. Growing new ones would allocate five times the digests' size.
+	encoders []Encoder
+	chunks   []*chunk // In creation order.
 }
 
 // EvictIdleCaches frees the digests of streams that no partition has asked for recently.
@@ -84,15 +86,24 @@ func (cache *streamCache) buildReadLoader(rangeCount int) chunkLoader {
 		if err != nil {
 			return nil, err
 		}
-		created := &chunk{start: positions.Start, end: records.End(), partitions: make([]Encoder, rangeCount)}
+		if cache.encoders == nil {
+			cache.encoders = make([]Encoder, rangeCount)
+		}
+		for index := range cache.encoders {
+			cache.encoders[index].Reset()
+		}
 		for position, payload := range records.All() {
 			err := cache.records.VisitDigests(payload, func(digest *Digest) {
 				digest.Position = position
-				created.partitions[HashTrace(&digest.TraceID).SelectRange(rangeCount)].Add(digest)
+				cache.encoders[HashTrace(&digest.TraceID).SelectRange(rangeCount)].Add(digest)
 			})
 			if err != nil {
 				return nil, fmt.Errorf("stream %d at position %d: %w", positions.ID, position, err)
 			}
+		}
+		created := &chunk{start: positions.Start, end: records.End(), partitions: make([][]byte, rangeCount)}
+		for index := range cache.encoders {
+			created.partitions[index] = slices.Clone(cache.encoders[index].Encoded)
 		}
 		return created, nil
 	}
@@ -152,7 +163,7 @@ func (cache *streamCache) encodeBatches(
 			return nil, fmt.Errorf("the index of the hash range is %d, expected 0 to %d", rangeIndex, len(found.partitions)-1)
 		}
 		covered := stream.Range{ID: positions.ID, Start: positions.Start, End: min(found.end, positions.End)}
-		encoded = codec.AppendBytes(covered.AppendEncoded(encoded), found.partitions[rangeIndex].Encoded)
+		encoded = codec.AppendBytes(covered.AppendEncoded(encoded), found.partitions[rangeIndex])
 		positions.Start = covered.End
 	}
 	return encoded, nil

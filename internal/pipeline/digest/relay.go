@@ -50,11 +50,11 @@ func (chunk *chunk) encodeResponse() []byte {
 	const maxLengthBytes, maxPositionBytes = 5, 10
 	size := 2 * maxPositionBytes
 	for index := range chunk.partitions {
-		size += maxLengthBytes + len(chunk.partitions[index].Encoded)
+		size += maxLengthBytes + len(chunk.partitions[index])
 	}
 	response := codec.AppendVarints(make([]byte, 0, size), chunk.start, chunk.end)
 	for index := range chunk.partitions {
-		response = codec.AppendBytes(response, chunk.partitions[index].Encoded)
+		response = codec.AppendBytes(response, chunk.partitions[index])
 	}
 	return response
 }
@@ -91,7 +91,7 @@ func (server *Server) fetchChunk(snapshot *state.Snapshot, cache *streamCache, p
 	decoder := codec.NewDecoder(response)
 	fetched := &chunk{start: decoder.ReadVarint(), end: decoder.ReadVarint(), responseBytes: len(response)}
 	for decoder.HasMore() {
-		fetched.partitions = append(fetched.partitions, Encoder{Encoded: decoder.ReadBytes()})
+		fetched.partitions = append(fetched.partitions, decoder.ReadBytes())
 	}
 	if fetched.start > positions.Start || fetched.end <= positions.Start {
 		return nil, fmt.Errorf("the chunk covers [%d, %d), expected position %d", fetched.start, fetched.end, positions.Start)

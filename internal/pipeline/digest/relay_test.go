@@ -87,7 +87,7 @@ func (cluster *relayCluster) handleCall(id string, method transport.Method, requ
 	positions := stream.DecodeRange(&decoder)
 	served := &chunk{start: positions.Start, end: min(positions.End, positions.Start+100)}
 	for partition := range MinRelayedPartitionCount {
-		served.partitions = append(served.partitions, Encoder{Encoded: fmt.Appendf(nil, "%d/%d", positions.ID, partition)})
+		served.partitions = append(served.partitions, fmt.Appendf(nil, "%d/%d", positions.ID, partition))
 	}
 	return served.encodeResponse()
 }

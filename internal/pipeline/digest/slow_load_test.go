@@ -19,7 +19,7 @@ func TestSlowLoadHoldsNoCallBeyondItsTimeout(t *testing.T) {
 			startTime := scheduler.Uptime()
 			encoded, err := cache.encodeBatches(stream.Range{Start: start, End: 100}, 0, startTime, func(positions stream.Range) (*chunk, error) {
 				time.Sleep(loadDuration)
-				return &chunk{start: positions.Start, end: positions.Start + 1, partitions: make([]Encoder, 1)}, nil
+				return &chunk{start: positions.Start, end: positions.Start + 1, partitions: make([][]byte, 1)}, nil
 			})
 			batches, _ := decodeBatches(encoded)
 			return len(batches), scheduler.Uptime() - startTime, err

@@ -1,9 +1,11 @@
 package task
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/state"
@@ -36,7 +38,16 @@ func (builder *OutputBuilder) AppendEncoded(buffer []byte) []byte {
 	for _, section := range header.listSections() {
 		*section = make([][]Item, len(*section))
 	}
-	buffer = codec.AppendBytes(buffer, state.Encode(header))
+	byteCount := 0
+	for _, section := range builder.listSections() {
+		for _, items := range *section {
+			byteCount += binary.MaxVarintLen32
+			for _, item := range items {
+				byteCount += 2*binary.MaxVarintLen64 + len(item.Data)
+			}
+		}
+	}
+	buffer = slices.Grow(codec.AppendBytes(buffer, state.Encode(header)), byteCount)
 	for _, section := range builder.listSections() {
 		for _, items := range *section {
 			buffer = codec.AppendVarints(buffer, int64(len(items)))
