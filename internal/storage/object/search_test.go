@@ -40,7 +40,9 @@ func newSearchCluster(tb testing.TB) *searchCluster {
 		holder, disk := openFaultyHolder(tb, cluster)
 		disk.freeBytes.Store(1 << 40)
 		cluster.holders[id] = holder
-		view.Workers = append(view.Workers, &state.Worker{Node: state.Node{Process: state.Process{ID: id, Address: id}}})
+		worker := &state.Worker{Node: state.Node{Process: state.Process{ID: id, Address: id}}}
+		worker.IsSlow = true // It gets no backup call, so the number of calls does not depend on their duration.
+		view.Workers = append(view.Workers, worker)
 	}
 	environment := cluster.holders["a"].environment
 	environment.View.Update(view)
