@@ -40,3 +40,27 @@ func TestMergeStopsAtInputError(t *testing.T) {
 		}
 	}
 }
+
+// The keys have long shared prefixes, are prefixes of each other, and end in zero bytes, with which a code pads a column.
+func TestMergeOrdersSimilarKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for round := range 300 {
+		var expected []testRow
+		iterators := make([]Iterator, 2+random.IntN(20))
+		for inputIndex := range iterators {
+			rows := make([]testRow, random.IntN(40))
+			for index := range rows {
+				key := make([]byte, random.IntN(15))
+				for position := range key {
+					key[position] = []byte{0, 0, 0, 0, 0, 0, 1, 255}[random.IntN(8)]
+				}
+				rows[index] = testRow{key: string(key), value: fmt.Sprint(inputIndex, "-", index)}
+			}
+			sortRows(rows)
+			expected = append(expected, rows...)
+			iterators[inputIndex] = openTable(t, writeRows(NewWriter(Options{}), rows)).Scan(nil, nil)
+		}
+		sortRows(expected)
+		checkRows(t, fmt.Sprintf("round=%d", round), Merge(iterators), expected)
+	}
+}

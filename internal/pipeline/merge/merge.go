@@ -22,7 +22,6 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -51,7 +50,7 @@ func NewPartition(
 }
 
 // runsByEnd holds the runs to merge, by the end of their rule window.
-type runsByEnd map[int64][]sortedtable.Iterator
+type runsByEnd map[int64]tableMerge
 
 // cursorBatch is a batch with the cursor that will replace the partition's.
 type cursorBatch struct {

@@ -207,9 +207,7 @@ func (plan *runPlan) openRuns() (runsByEnd, error) {
 	runs := runsByEnd{}
 	for windowEnd, tables := range plan.tablesByEnd {
 		removed := slices.Concat(spilledByEnd[windowEnd], plan.snapshot.Schedule.ListAbandoned(windowEnd))
-		for _, table := range tables {
-			runs[windowEnd] = append(runs[windowEnd], OmitVersions(table.Scan(nil, nil), removed))
-		}
+		runs[windowEnd] = selectRemainingRows(tables, removed)
 	}
 	return runs, nil
 }
@@ -224,10 +222,14 @@ func (plan *runPlan) addRuns(runs runsByEnd) error {
 		if windowEnd <= plan.batch.Cursor.SealedBefore {
 			continue
 		}
-		for rows := aggregate.MergeRows(runs[windowEnd]); ; {
+		rows, err := runs[windowEnd].openRows(plan.Environment.Scheduler)
+		if err != nil {
+			return fmt.Errorf("merge the residuals of window end %d: %w", windowEnd, err)
+		}
+		for {
 			data, isFull, err := aggregate.WriteRunPrefix(rows, remainingBytes)
 			if err != nil {
-				return fmt.Errorf("merge the residuals of window end %d: %w", windowEnd, err)
+				return fmt.Errorf("write the run of window end %d: %w", windowEnd, err)
 			}
 			if len(data) > 0 { // Readers identify a section by its offset, which an empty one shares with the next.
 				items, remainingBytes = append(items, task.Item{Time: windowEnd, Data: data}), remainingBytes-len(data)

@@ -110,8 +110,8 @@ func (partition *Partition) addResults(batch *cursorBatch, snapshot *state.Snaps
 			record := SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, batch.Cursor.Counts)}
 			writer.Add(ResultKey{Version: WindowVersion, WindowEnd: windowEnd}.AppendEncoded(nil), state.Encode(record))
 		}
-		if len(runs[windowEnd]) > 0 {
-			finalized := FinalizeRuns(runs[windowEnd], windowEnd, versions)
+		if merge, hasRuns := runs[windowEnd]; hasRuns {
+			finalized := FinalizeRuns(merge.scanTables(merge.keys), windowEnd, versions)
 			inputs = append(inputs, OmitLongLabels(finalized, snapshot, partition.Partition, windowEnd))
 		}
 	}

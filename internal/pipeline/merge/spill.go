@@ -40,13 +40,13 @@ func limitToLargeWindow(snapshot *state.Snapshot, partition int, previousBoundar
 	return boundary
 }
 
-// spiller moves the residuals of large windows from the runs of one batch to shards of level 0. It copies them without
-// decoding or merging them, so the other rules wait only for that I/O.
+// spiller moves the residuals of large windows from the runs of one batch to shards of level 0. The other rules wait
+// for that, so it copies the residuals of a rule with members without decoding or merging them.
 type spiller struct {
 	*Partition
 	batch    *cursorBatch
 	snapshot *state.Snapshot
-	versions map[rules.Version]*rules.Rule // Nil until a window is created.
+	versions map[rules.Version]*rules.Rule // Nil until findRule needs it.
 
 	spills       []spill
 	writeCount   int
@@ -61,16 +61,22 @@ type spill struct {
 	byteCount int64
 }
 
+// openRows returns the rows of the shards. A key repeats only if hasMembers.
+func (planned spill) openRows(scheduler platform.Scheduler, hasMembers bool) (sortedtable.Iterator, error) {
+	merge := tableMerge{tables: planned.tables, keys: SelectVersion(planned.version), byteCount: planned.byteCount, mergeRows: aggregate.MergeRows}
+	if hasMembers {
+		merge.mergeRows = sortedtable.Merge
+	}
+	return merge.openRows(scheduler)
+}
+
 // measureVersions returns the bytes of each version's rows, or nil if the tables together have less than minBytes.
 func measureVersions(scheduler platform.Scheduler, tables []*runTable, minBytes int64) (map[rules.Version]int64, error) {
-	var totalBytes int64
-	for _, table := range tables {
-		totalBytes += table.SumPageBytes()
-	}
+	totalBytes := sumPageBytes(tables)
 	if totalBytes < minBytes {
 		return nil, nil
 	}
-	err := planSpillWorkers(scheduler, totalBytes).Run(len(tables), func(index int) error { return tables[index].measureVersions() })
+	err := planWorkers(scheduler, totalBytes).Run(len(tables), func(index int) error { return tables[index].measureVersions() })
 	if err != nil {
 		return nil, err
 	}
@@ -172,33 +178,37 @@ func sortBySize(sizes map[rules.Version]int64) (descending []rules.Version, half
 	return descending, halfCount
 }
 
-func (spiller *spiller) findOrCreateWindow(version rules.Version, windowEnd int64) (*state.LargeWindow, error) {
-	if window := spiller.snapshot.FindLargeWindow(spiller.Consumer.Partition, version, windowEnd); window != nil {
-		return window, nil
-	}
+func (spiller *spiller) findRule(version rules.Version) (*rules.Rule, error) {
 	if spiller.versions == nil {
 		if err := spiller.rules.Load(spiller.snapshot.Schedule.Activations); err != nil {
 			return nil, err
 		}
 		spiller.versions = spiller.rules.IndexVersions()
 	}
-	rule := spiller.versions[version]
-	if rule == nil {
-		return nil, fmt.Errorf("rule version %s is unknown", version)
+	if rule := spiller.versions[version]; rule != nil {
+		return rule, nil
+	}
+	return nil, fmt.Errorf("rule version %s is unknown", version)
+}
+
+func (spiller *spiller) findOrCreateWindow(rule *rules.Rule, windowEnd int64) *state.LargeWindow {
+	if window := spiller.snapshot.FindLargeWindow(spiller.Consumer.Partition, rule.Version, windowEnd); window != nil {
+		return window
 	}
 	window := &state.LargeWindow{
-		Partition: spiller.Consumer.Partition, Version: version, End: windowEnd, Rule: rule.Name, Team: rule.Team,
+		Partition: spiller.Consumer.Partition, Version: rule.Version, End: windowEnd, Rule: rule.Name, Team: rule.Team,
 	}
 	spiller.batch.Put(window.FormatName().Key(), window)
-	return window, nil
+	return window
 }
 
 func (spiller *spiller) addShards(planned spill) error {
-	window, err := spiller.findOrCreateWindow(planned.version, planned.windowEnd)
+	rule, err := spiller.findRule(planned.version)
 	if err != nil {
 		return err
 	}
-	rows, err := premergeRanges(planSpillWorkers(spiller.Environment.Scheduler, planned.byteCount), planned)
+	window := spiller.findOrCreateWindow(rule, planned.windowEnd)
+	rows, err := planned.openRows(spiller.Environment.Scheduler, aggregate.HasMembers(rule))
 	if err != nil {
 		return err
 	}
