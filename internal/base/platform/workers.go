@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -16,6 +17,12 @@ func (systemScheduler) CountWorkers(cpuTime time.Duration) int {
 // helperCount is the number of goroutines that the running calls of Workers.Run have added to their callers.
 var helperCount atomic.Int64
 
+// ProcessorRequests wakes the tuning governor when Workers.Run starts more goroutines than GOMAXPROCS.
+var ProcessorRequests = make(chan struct{}, 1)
+
+// CountRequestedProcessors returns the number of processors that the running calls of Workers.Run can use at least.
+func CountRequestedProcessors() int { return 1 + int(helperCount.Load()) }
+
 // Workers runs the steps of one long computation on Count goroutines. The zero value runs them on the caller's.
 type Workers struct {
 	Scheduler Scheduler
@@ -25,7 +32,12 @@ type Workers struct {
 // Run is RunParallel for calls that mostly compute. If they occupy every processor, YieldOnlyProcessor yields.
 func (workers Workers) Run(count int, run func(index int) error) error {
 	if concurrency := min(workers.Count, count); concurrency > 1 {
-		helperCount.Add(int64(concurrency - 1))
+		if helperCount.Add(int64(concurrency-1)) >= int64(runtime.GOMAXPROCS(0)) && runtime.GOMAXPROCS(0) < CoreCount {
+			select {
+			case ProcessorRequests <- struct{}{}:
+			default:
+			}
+		}
 		defer helperCount.Add(int64(1 - concurrency))
 		return RunParallel(workers.Scheduler, count, concurrency, run)
 	}

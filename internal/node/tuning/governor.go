@@ -5,7 +5,6 @@ package tuning
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -39,15 +38,13 @@ func RunGovernor(ctx context.Context) {
 		if processors.isSaturated() {
 			interval = minInterval
 		}
-		time.Sleep(interval)
+		processors.serveRequests(interval)
 		now, used := time.Now(), platform.MeasureCPUTime()
 		cores = float64(used-cpuTime) / float64(now.Sub(sampleTime))
 		processors.addSample(cores, countReadyGoroutines(), now.Sub(sampleTime))
 		sampleTime, cpuTime, averageCores = now, used, 0.99*averageCores+0.01*cores
 		platform.HasIdleCores.Store(processors.hasIdleCores())
-		if os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(processors.processorCount)
-		}
+		processors.applyCount()
 		metrics.Read(liveHeap)
 		target := computeGarbagePercent(max(float64(liveHeap[0].Value.Uint64()), 4<<20), averageCores)
 		// A change stops the world, so small ones are skipped.

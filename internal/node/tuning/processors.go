@@ -2,6 +2,8 @@ package tuning
 
 import (
 	"math"
+	"os"
+	"runtime"
 	"runtime/metrics"
 	"time"
 
@@ -67,6 +69,34 @@ func (controller *processorController) addSample(usedCores float64, readyCount i
 		neededCount := max(int(math.Ceil(controller.peakBusyCount/targetUtilization)), 1)
 		controller.processorCount = min(controller.processorCount, neededCount)
 		controller.timeUntilShrink, controller.peakBusyCount = shrinkDelay, 0
+	}
+}
+
+// raiseCount gives a parallel computation its processors for at least shrinkDelay. The samples alone would take up to
+// 0.7 s to find its demand in an idle process. See journal/large-rule-pace.md.
+func (controller *processorController) raiseCount(requestedCount int) {
+	if requestedCount > 1 && requestedCount >= controller.processorCount {
+		controller.processorCount, controller.timeUntilShrink = min(requestedCount, controller.maxProcessorCount), shrinkDelay
+	}
+}
+
+// applyCount sets GOMAXPROCS, unless the variable of that name does.
+func (controller *processorController) applyCount() {
+	controller.raiseCount(platform.CountRequestedProcessors())
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(controller.processorCount)
+	}
+}
+
+// serveRequests applies platform.ProcessorRequests for duration.
+func (controller *processorController) serveRequests(duration time.Duration) {
+	for timeout := time.After(duration); ; {
+		select {
+		case <-platform.ProcessorRequests:
+			controller.applyCount()
+		case <-timeout:
+			return
+		}
 	}
 }
 

@@ -37,3 +37,14 @@ func TestSamplesThatCoincideWithBatchesAddNoProcessor(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestedProcessorsLastUntilTheNextShrink(t *testing.T) {
+	controller := &processorController{processorCount: 1, maxProcessorCount: 3}
+	controller.raiseCount(5)
+	if controller.addSample(0.05, 0, minInterval); controller.processorCount != 3 {
+		t.Errorf("processor count is %d after a request of 5, expected 3", controller.processorCount)
+	}
+	if runLoad(controller, 0, 1); controller.processorCount != 1 {
+		t.Errorf("processor count is %d without load, expected 1", controller.processorCount)
+	}
+}

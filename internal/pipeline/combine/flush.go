@@ -73,11 +73,11 @@ func mergeFlushes(environment *state.Environment, flushes []*Flush) (*task.Outpu
 			return nil, err
 		}
 	}
-	return output, platform.RunParallel(scheduler, 2, 2, func(index int) error {
+	return output, platform.Workers{Scheduler: scheduler, Count: 2}.Run(2, func(index int) error {
 		if index == 0 {
 			return divideKeptSpans(scheduler, flushes, output.StoreItems)
 		}
-		return platform.RunParallel(scheduler, len(output.MergeItems), concurrency, func(partition int) (err error) {
+		return platform.Workers{Scheduler: scheduler, Count: concurrency}.Run(len(output.MergeItems), func(partition int) (err error) {
 			output.MergeItems[partition], err = mergeRuns(output.MergeItems[partition])
 			return err
 		})

@@ -128,7 +128,7 @@ func (divider *keptDivider) readChunk(chunks *codec.Decoder) error {
 // writeItems empties the batch.
 func (divider *keptDivider) writeItems(scheduler platform.Scheduler, items [][]task.Item, dividedBytes *atomic.Int64) error {
 	defer divider.batch.Reset()
-	return platform.RunParallel(scheduler, concurrency, concurrency, func(builderIndex int) error {
+	return platform.Workers{Scheduler: scheduler, Count: concurrency}.Run(concurrency, func(builderIndex int) error {
 		builder := divider.builders[builderIndex]
 		for partition := builderIndex; partition < len(items); partition += concurrency {
 			builder.AddRows(divider.batch, divider.rows[partition])
