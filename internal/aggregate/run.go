@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/rules"
 )
 
 // Run is a sorted table of the residuals of one partition and window end.
@@ -63,6 +64,25 @@ func WriteRunPrefix(rows sortedtable.Iterator, maxBytes int) (data []byte, isFul
 		return nil, false, err
 	}
 	return writer.Finish(), isFull, nil
+}
+
+// ListVersions returns the rule versions that have rows in a run, in ascending order. It skips the pages that begin and end
+// within one version.
+func ListVersions(run *sortedtable.Reader) (versions []rules.Version, _ error) {
+	var pageIndexes []int
+	var previous rules.Version
+	for index := 0; run.GetPageKey(index) != nil; index++ {
+		if version, _ := SplitKey(run.GetPageKey(index)); index == 0 || version != previous {
+			pageIndexes, previous = append(pageIndexes, index), version
+		}
+	}
+	err := run.VisitPages(pageIndexes, func(key, _ []byte) error {
+		if version, _ := SplitKey(key); len(versions) == 0 || versions[len(versions)-1] != version {
+			versions = append(versions, version)
+		}
+		return nil
+	})
+	return versions, err
 }
 
 // flushBuffers is the reusable memory of Table.Flush.

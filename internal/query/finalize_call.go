@@ -16,10 +16,20 @@ import (
 // A call of transport.MethodFinalizeRows carries the rowcache.Load values of one partition. It names all its input, so the
 // response depends on no state of the server, and any node can compute it.
 //
-//	request:  partition, 1 for a prefetch or else 0, and for each window: its runs as bytes, and its items as bytes
+//	request:  partition, kind, and for each window: its runs as bytes, and its items as bytes
 //	run:      object name, object revision, object size, section offset, section size, holders
 //	item:     rule version, known run count
 //	response: for each item, as bytes: a status, and for each row its group key and its value as bytes
+//
+// A request of kindListVersions has one window for each run, without items. Its response has each run's rule versions as bytes.
+
+type finalizeKind int64
+
+const (
+	kindQuery finalizeKind = iota
+	kindPrefetch
+	kindListVersions
+)
 
 // The statuses of an item.
 const (
@@ -30,9 +40,9 @@ const (
 )
 
 type finalizeRequest struct {
-	partition  int
-	isPrefetch bool
-	windows    []finalizeWindow
+	partition int
+	kind      finalizeKind
+	windows   []finalizeWindow
 }
 
 type finalizeWindow struct {
@@ -59,9 +69,9 @@ type requestedItem struct {
 
 // encodeFinalizeRequest makes one window of adjacent items with the same runs.
 func encodeFinalizeRequest(partition int, requested []requestedItem, isPrefetch bool) []byte {
-	request := codec.AppendVarints(nil, int64(partition), 0)
+	request := codec.AppendVarints(nil, int64(partition), int64(kindQuery))
 	if isPrefetch {
-		request = codec.AppendVarints(nil, int64(partition), 1)
+		request = codec.AppendVarints(nil, int64(partition), int64(kindPrefetch))
 	}
 	var runs, items []byte
 	for index, item := range requested {
@@ -70,22 +80,27 @@ func encodeFinalizeRequest(partition int, requested []requestedItem, isPrefetch 
 			continue
 		}
 		for _, run := range item.runs {
-			stored := run.Object
-			runs = codec.AppendBytes(runs, []byte(stored.Name))
-			runs = codec.AppendVarints(runs, int64(stored.Revision), stored.Size, run.Section.Offset, run.Section.Size, int64(len(stored.Holders)))
-			for _, holder := range stored.Holders {
-				runs = codec.AppendBytes(runs, []byte(holder))
-			}
+			runs = appendRun(runs, run)
 		}
 		request, runs, items = codec.AppendBytes(codec.AppendBytes(request, runs), items), runs[:0], items[:0]
 	}
 	return request
 }
 
+func appendRun(buffer []byte, run merge.StoredRun) []byte {
+	stored := run.Object
+	buffer = codec.AppendBytes(buffer, []byte(stored.Name))
+	buffer = codec.AppendVarints(buffer, int64(stored.Revision), stored.Size, run.Section.Offset, run.Section.Size, int64(len(stored.Holders)))
+	for _, holder := range stored.Holders {
+		buffer = codec.AppendBytes(buffer, []byte(holder))
+	}
+	return buffer
+}
+
 // decodeFinalizeRequest returns a request that aliases encoded.
 func decodeFinalizeRequest(encoded []byte) (finalizeRequest, error) {
 	decoder := codec.NewDecoder(encoded)
-	request := finalizeRequest{partition: int(decoder.ReadVarint()), isPrefetch: decoder.ReadVarint() == 1}
+	request := finalizeRequest{partition: int(decoder.ReadVarint()), kind: finalizeKind(decoder.ReadVarint())}
 	for decoder.HasMore() && decoder.Err() == nil {
 		window := finalizeWindow{encodedRuns: decoder.ReadBytes()}
 		runs, items := codec.NewDecoder(window.encodedRuns), codec.NewDecoder(decoder.ReadBytes())

@@ -41,8 +41,9 @@ type finalizer struct {
 	service *Service
 	items   boundedcache.Cache[finalizedItemKey, []byte]
 	// prefetchLocks makes the query nodes, which all prefetch the same rows after a commit, find them in items.
-	prefetchLocks []platform.Lock // By partition.
-	slots         memoryPool
+	// listLocks does so for the versions of runs, which queries wait for. Both are by partition.
+	prefetchLocks, listLocks []platform.Lock
+	slots                    memoryPool
 
 	versionsLock platform.Lock
 	versions     atomic.Pointer[map[rules.Version]*rules.Rule]
@@ -56,6 +57,7 @@ func newFinalizer(service *Service, maxCacheBytes int64) *finalizer {
 	created.versions.Store(new(map[rules.Version]*rules.Rule))
 	for range service.environment.Settings.CountMergePartitions() {
 		created.prefetchLocks = append(created.prefetchLocks, platform.NewLock(scheduler))
+		created.listLocks = append(created.listLocks, platform.NewLock(scheduler))
 	}
 	return created
 }
@@ -66,8 +68,12 @@ func (server *finalizer) handleCall(ctx context.Context, encoded []byte) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	if request.isPrefetch {
-		lock := server.prefetchLocks[uint(request.partition)%uint(len(server.prefetchLocks))]
+	if request.kind != kindQuery {
+		locks := server.prefetchLocks
+		if request.kind == kindListVersions {
+			locks = server.listLocks
+		}
+		lock := locks[uint(request.partition)%uint(len(locks))]
 		cpulimit.Exclude(ctx, lock.Acquire)
 		defer lock.Release()
 	} else {
@@ -76,6 +82,9 @@ func (server *finalizer) handleCall(ctx context.Context, encoded []byte) ([]byte
 			return nil, fmt.Errorf("wait for one of %d running merges of queries: %w", maxRunningFinalizeCount, cmp.Or(ctx.Err(), context.DeadlineExceeded))
 		}
 		defer release()
+	}
+	if request.kind == kindListVersions {
+		return server.listVersions(ctx, request)
 	}
 	return server.finalizeWindows(ctx, request)
 }

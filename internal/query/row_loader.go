@@ -5,13 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/base/cpulimit"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query/rowcache"
-	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -69,19 +65,4 @@ func (service *Service) fetchFinalRows(ctx context.Context, snapshot *state.Snap
 		responses[index] = decoder.ReadBytes()
 	}
 	return responses, cmp.Or(err, decoder.Err())
-}
-
-// ListVersions implements rowcache.Loader.
-func (loader rowLoader) ListVersions(ctx context.Context, run merge.StoredRun) (versions []rules.Version, err error) {
-	var table *sortedtable.Reader
-	if cpulimit.Exclude(ctx, func() { table, err = loader.service.objects.OpenTableForScan(run.Object, run.Section) }); err != nil {
-		return nil, err
-	}
-	rows := table.Scan(nil, nil)
-	for rows.Next() {
-		if version, _ := aggregate.SplitKey(rows.Key()); len(versions) == 0 || versions[len(versions)-1] != version {
-			versions = append(versions, version)
-		}
-	}
-	return versions, rows.Err()
 }

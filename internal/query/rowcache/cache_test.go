@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,10 +24,12 @@ const partitionCount = 24
 
 // fakeCluster has one span of each of groupCount groups per rule, partition and run. A sealed window has one run.
 type fakeCluster struct {
-	cache        *Cache
-	groupCount   int
-	snapshot     *state.Snapshot
-	lateVersions []rules.Version
+	cache         *Cache
+	groupCount    int
+	snapshot      *state.Snapshot
+	lateVersions  []rules.Version
+	listDelay     time.Duration
+	listCallCount atomic.Int64
 
 	mutex                         sync.Mutex
 	queryCallCount, prefetchCount int
@@ -60,11 +63,13 @@ func compareNames(left, right *state.Object) int {
 }
 
 // ListVersions fails unless lateVersions is set.
-func (cluster *fakeCluster) ListVersions(context.Context, merge.StoredRun) ([]rules.Version, error) {
+func (cluster *fakeCluster) ListVersions(_ context.Context, _ int, runs []merge.StoredRun) ([][]rules.Version, error) {
+	cluster.listCallCount.Add(1)
+	time.Sleep(cluster.listDelay)
 	if cluster.lateVersions == nil {
 		return nil, errors.New("the run is unreadable")
 	}
-	return cluster.lateVersions, nil
+	return slices.Repeat([][]rules.Version{cluster.lateVersions}, len(runs)), nil
 }
 
 func (cluster *fakeCluster) LoadSealed(ctx context.Context, partition int, loads []*Load) error {
@@ -149,12 +154,36 @@ func TestRunWithoutARuleLeavesItsPartsValid(t *testing.T) {
 		cluster, ends := newFakeCluster(1<<30, 1), EndRange{First: 60, Last: 60}
 		cluster.commitRuns(0, 60)
 		sumRule(t, cluster.openView(), 1, ends)
+		synctest.Wait()
 		cluster.lateVersions, cluster.queryCallCount = []rules.Version{2}, 0
 		cluster.commitRuns(0, 60)
 		actual, _ := sumRule(t, cluster.openView(), 1, ends)
 		synctest.Wait()
 		if callCount := cluster.queryCallCount + cluster.prefetchCount; actual != partitionCount || callCount != 0 {
 			t.Errorf("the rule has %d spans after %d calls, expected %d after 0", actual, callCount, partitionCount)
+		}
+	})
+}
+
+func TestFirstQueryOfARuleCallsOnlyPartitionsThatHaveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, ends := newFakeCluster(1<<30, 1), EndRange{First: 60, Last: 120}
+		cluster.lateVersions, cluster.listDelay = []rules.Version{1, 3}, time.Minute
+		cluster.commitRuns(0, 60, 120)
+		cluster.commitRuns(0, 120)
+		start := time.Now()
+		if actual, _ := sumRule(t, cluster.openView(), 1, ends); actual != 3*partitionCount || time.Since(start) != 0 {
+			t.Errorf("the first query has %d spans after %s, expected %d without a wait", actual, time.Since(start), 3*partitionCount)
+		}
+		time.Sleep(2 * cluster.listDelay)
+		for version, expectedCallCount := range map[int]int{2: 0, 3: partitionCount} {
+			cluster.queryCallCount = 0
+			if actual, _ := sumRule(t, cluster.openView(), version, ends); actual != uint64(3*expectedCallCount) || cluster.queryCallCount != expectedCallCount {
+				t.Errorf("rule %d has %d spans after %d calls, expected %d after %d", version, actual, cluster.queryCallCount, 3*expectedCallCount, expectedCallCount)
+			}
+		}
+		if actual := cluster.listCallCount.Load(); actual != partitionCount {
+			t.Errorf("%d calls have listed versions, expected %d", actual, partitionCount)
 		}
 	})
 }

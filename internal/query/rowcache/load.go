@@ -28,8 +28,8 @@ type Loader interface {
 	LoadUnsealed(ctx context.Context, partition int, loads []*Load, isPrefetch bool) error
 	// LoadSealed gets loads of one rule, in ascending order of their windows.
 	LoadSealed(ctx context.Context, partition int, loads []*Load) error
-	// ListVersions returns the rule versions that have rows in run, in ascending order.
-	ListVersions(ctx context.Context, run merge.StoredRun) ([]rules.Version, error)
+	// ListVersions returns the rule versions that have rows in each of runs, in ascending order.
+	ListVersions(ctx context.Context, partition int, runs []merge.StoredRun) ([][]rules.Version, error)
 }
 
 // Load asks for the rows of one rule window in one partition.

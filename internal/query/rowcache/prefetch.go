@@ -74,7 +74,7 @@ func (view *View) prefetchPartition(ctx context.Context, partition int, entries 
 	for _, rule := range entries {
 		ruleLoads = view.appendPrefetches(ruleLoads[:0], rule, partition)
 		slices.SortFunc(ruleLoads, func(left, right *Load) int { return cmp.Compare(left.WindowEnd, right.WindowEnd) })
-		loads = append(loads, view.storeUnchanged(ctx, partition, ruleLoads)...)
+		loads = append(loads, view.storeUnchanged(ctx, partition, ruleLoads, true)...)
 		yielder.AddWork(ruleNanos)
 	}
 	// The updates come first, because queries need them now, and a new window only after a few seconds.

@@ -224,7 +224,7 @@ func (view *View) fillWindows(ctx context.Context, rule *entry, windows []Window
 	runLoads := func() error {
 		return cpulimit.RunParallel(ctx, view.cache.scheduler, len(partitions), loadConcurrency, func(ctx context.Context, index int) error {
 			partition := partitions[index]
-			return view.runLoads(ctx, partition, view.storeUnchanged(ctx, partition, loads[partition]), false)
+			return view.runLoads(ctx, partition, view.storeUnchanged(ctx, partition, loads[partition], false), false)
 		})
 	}
 	if wrapLoad != nil {
