@@ -48,6 +48,8 @@ type Part struct {
 	Batch *spanbatch.Batch
 	// Inputs must have distinct rows.
 	Inputs []Input
+	// EarlyMatches is nil, or the result of MatchEarly for Batch.
+	EarlyMatches EarlyMatches
 	// Overflows is the result, sorted by row index.
 	Overflows []Overflow
 }
@@ -62,6 +64,7 @@ type partState struct {
 	// The rows of the selected window. matches and candidates describe evaluatedRows.
 	remainingRows, evaluatedRows, singleRows []uint32
 	evaluator                                *match.BatchEvaluator
+	early                                    earlyWindow
 	matches                                  []match.RuleMatches
 	candidates                               aggregate.Candidates
 	matchCount                               int
@@ -156,6 +159,9 @@ func (aggregator *Aggregator) addWindowRows(parts []*partState, enforceBudgets b
 	}
 	aggregator.workers.ForEach(len(parts), func(index int) {
 		parts[index].selectWindow(aggregator.lastWindow, compiled.batchEvaluators[index])
+		if early := parts[index].EarlyMatches[aggregator.lastWindow]; early.program == compiled.program {
+			parts[index].early = early
+		}
 	})
 	hasRemainingRows := func(part *partState) bool { return len(part.remainingRows) > 0 }
 	for slices.ContainsFunc(parts, hasRemainingRows) && !aggregator.IsFull() {
@@ -177,7 +183,7 @@ func (aggregator *Aggregator) addWindowRows(parts []*partState, enforceBudgets b
 }
 
 func (part *partState) selectWindow(window int64, evaluator *match.BatchEvaluator) {
-	part.evaluator, part.singleRows = evaluator, nil
+	part.evaluator, part.early, part.singleRows = evaluator, earlyWindow{}, nil
 	part.remainingRows = slices.DeleteFunc(part.rowsByWindow[window], func(rowIndex uint32) bool {
 		part.yielder.AddWork(rowNanos)
 		isSingle := part.Batch.HasRawAttributes(&part.Batch.Rows[rowIndex])
@@ -194,7 +200,7 @@ func (part *partState) evaluatePrefix(rowIndexes []uint32, singleRows *[]uint32)
 	if part.evaluatedRows = nil; len(rowIndexes) == 0 {
 		return nil
 	}
-	matches, rowCount := part.evaluator.Evaluate(part.Batch, rowIndexes)
+	matches, rowCount := part.evaluateRows(rowIndexes)
 	if rowCount == 0 {
 		*singleRows = append(*singleRows, rowIndexes[0])
 		return rowIndexes[1:]

@@ -32,12 +32,13 @@ type Aggregator struct {
 	// the matches of one call of an evaluator.
 	MaxBytes int
 
-	cache      ProgramSource
-	workers    platform.Workers
-	table      *aggregate.ShardedTable
-	evaluators map[*match.Program]*compiledRules
-	parts      []*partState // Reusable, by index in the parts of AddBatches.
-	tuples     tupleState
+	cache           ProgramSource
+	workers         platform.Workers
+	table           *aggregate.ShardedTable
+	evaluators      map[*match.Program]*compiledRules
+	parts           []*partState // Reusable, by index in the parts of AddBatches.
+	tuples          tupleState
+	earlyEvaluators [earlyShareDivisor - 1]earlyEvaluator
 	// bytesPerRow is the growth of table in the previous batch, in the window where that was highest.
 	bytesPerRow int
 	// nanosPerRow is the estimated cost of a row of the previous batch.

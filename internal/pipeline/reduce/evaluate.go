@@ -7,6 +7,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/storage/task"
+	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // decodeSpans appends the spans of a record to the batch, without their dispositions.
@@ -30,7 +31,7 @@ func (flush *flush) evaluateBatches(workers []*workerFlush, verdicts []decide.Ve
 			return err
 		}
 		deferredRows[index] = worker.selectInputs()
-		parts[index] = &fold.Part{Batch: worker.spans.Batch, Inputs: worker.inputs}
+		parts[index] = &fold.Part{Batch: worker.spans.Batch, Inputs: worker.inputs, EarlyMatches: worker.earlyMatches}
 	}
 	if err := flush.aggregator.AddBatches(parts, true); err != nil {
 		return err
@@ -78,6 +79,7 @@ func (flush *flush) selectInputs() (deferredRows []uint32) {
 		switch window := flush.spans.Admissions[index].Window; {
 		case !result.isCounted:
 			flush.countRejection(index)
+			flush.hasDuplicates = flush.hasDuplicates || result.reason == traceblock.ReasonNone
 		case !flush.aggregator.SelectWindow(window):
 			deferredRows = append(deferredRows, uint32(index))
 		default:

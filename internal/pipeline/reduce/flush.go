@@ -70,6 +70,8 @@ type flush struct {
 	// previous is the stream's record before the flush.
 	previous  state.Stream
 	overflows overflowIndexes
+	// earlyMatches is nil unless the current batch is an earlyBatch.
+	earlyMatches fold.EarlyMatches
 	// The second pass takes the spans of the partitions [firstPartition, endPartition) from the current record.
 	// Those are of partLayout, which for a partly reduced record is the layout of its first part.
 	firstPartition, endPartition int
@@ -144,7 +146,7 @@ func (reducer *Reducer) beginFlush(view *state.View, layout state.Layout, record
 	return begun
 }
 
-// beginWorker gives the flush the emptied buffers of a worker, and empty counts.
+// beginWorker gives the flush the buffers of a worker, and empty counts. It empties all buffers but the batch.
 func (flush *flush) beginWorker(index int) {
 	if index == len(flush.buffers) {
 		flush.buffers = append(flush.buffers, &batchBuffers{
@@ -152,7 +154,6 @@ func (flush *flush) beginWorker(index int) {
 		})
 	}
 	flush.batchBuffers, flush.foldedCounts, flush.rawCounts = flush.buffers[index], state.WindowCounts{}, map[*rules.Rule]int64{}
-	flush.resetBatch()
 	flush.undividedChunks = nil
 	if flush.blocks == nil || flush.blocks.Size() > 0 || flush.blockCount != len(flush.keptItems) {
 		flush.blockCount = len(flush.keptItems)
@@ -231,14 +232,18 @@ func (flush *flush) addRecord(current pass, position int64, payload []byte) erro
 	if err := flush.decodeRecord(current, position, payload); err != nil {
 		return err
 	}
+	if !flush.isBatchFull(current) {
+		return nil
+	}
+	return flush.processBatch(current)
+}
+
+func (flush *flush) isBatchFull(current pass) bool {
 	maxSpanCount := maxBatchSpanCount
 	if current.isEvaluation() {
 		maxSpanCount = min(maxSpanCount, flush.aggregator.EstimateMaxRowCount())
 	}
-	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < maxBatchBytes && (current.isEvaluation() || flush.areCopiesBounded()) {
-		return nil
-	}
-	return flush.processBatch(current)
+	return len(flush.spans.Admissions) >= maxSpanCount || flush.spans.Batch.Size() >= maxBatchBytes || !current.isEvaluation() && !flush.areCopiesBounded()
 }
 
 // processBatch adds the decoded spans to the output, and empties the batch.

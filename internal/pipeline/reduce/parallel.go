@@ -138,6 +138,7 @@ func (flush *flush) beginChunk(index int) *workerFlush {
 	worker.firstPartition, worker.endPartition = 0, len(flush.keptItems)
 	worker.rejections, worker.spanCounts = state.Rejections{}, state.Counts{}
 	worker.beginWorker(index)
+	worker.resetBatch()
 	return &worker
 }
 

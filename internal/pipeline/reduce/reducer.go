@@ -63,6 +63,8 @@ type Reducer struct {
 	payloads [2][]byte
 	// payloadBytesPerSpan is from the first pass's previous batch.
 	payloadBytesPerSpan int
+	// hasDuplicates is true if the latest first pass has found one.
+	hasDuplicates bool
 }
 
 // NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
@@ -89,6 +91,8 @@ type streamMemory struct {
 	committedAt time.Duration
 	// fetch is nil unless a flush has ended before all partitions had answered.
 	fetch *decide.VerdictFetch
+	// isFetchAwaited is true once a flush has waited for fetch.
+	isFetchAwaited bool
 }
 
 // FlushStreams commits outputs until each stream has reached the positions of its directive. release is the
@@ -160,7 +164,7 @@ func (reducer *Reducer) startFetch(record *state.Stream, flushPosition int64, me
 		Released:  selectPrefix(record.ReducedPosition, memory.releasedPosition), Release: memory.release,
 	}
 	if memory.fetch == nil || !memory.fetch.CanServe(request) {
-		memory.fetch = decide.NewVerdictFetch(reducer.environment, request)
+		memory.fetch, memory.isFetchAwaited = decide.NewVerdictFetch(reducer.environment, request), false
 		memory.fetch.Start()
 	}
 }
@@ -212,6 +216,10 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	// Unlike the end of a request's range, readEnd is the end of a record.
 	readEnd := max(flushPosition, memory.releasedPosition)
 	reducer.startFetch(record, flushPosition, memory)
+	var early *earlyBatch
+	if !memory.isFetchAwaited { // The retries during a stall repeat no work.
+		early, memory.isFetchAwaited = reducer.prepareEarlyBatch(memory.fetch.Request.Evaluated, readEnd), true
+	}
 	endWait := environment.StartWait(steptime.Reduce, steptime.Fetching)
 	layout := memory.fetch.Layout
 	responses, err := memory.fetch.Wait()
@@ -241,6 +249,11 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	for _, response := range responses {
 		evaluation.verdicts = append(evaluation.verdicts, response.Evaluated)
 		release.verdicts = append(release.verdicts, response.Released)
+	}
+	if reducer.hasDuplicates = false; !early.isUsable(request.Evaluated, current.workers.Count) {
+		current.resetBatch()
+	} else if err := current.evaluateEarlyBatch(early, &evaluation); err != nil {
+		return nil, err
 	}
 	if record.EvaluatedPosition, err = current.runPass(evaluation); err != nil {
 		return nil, err
