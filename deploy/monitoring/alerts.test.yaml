@@ -129,6 +129,19 @@ tests:
               runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrawbudgetexceeded
   - interval: 1m
     input_series:
+      - {series: 'spanfold_cluster_team_spans_total{job="spanfold",instance="a",team="search",outcome="rejected"}', values: 0+100x30}
+      - {series: 'spanfold_cluster_team_spans_total{job="spanfold-healthy",instance="b",team="search",outcome="refused"}', values: 100x30}
+      - {series: 'spanfold_cluster_team_spans_total{job="spanfold-healthy",instance="b",team="search",outcome="received"}', values: 0+100x30}
+    alert_rule_test:
+      - alertname: SpanfoldTeamQuotaExceeded
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: warning, team: search}
+            exp_annotations:
+              summary: Team search sends more spans than its quota allows, and its clients may drop them.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldteamquotaexceeded
+  - interval: 1m
+    input_series:
       - {series: 'spanfold_cluster_rule_suspended{job="spanfold",instance="a",rule="by_user",team="search"}', values: 1x30}
       - {series: 'spanfold_cluster_rule_suspended{job="spanfold-healthy",instance="b",rule="by_user",team="search"}', values: 1 stale}
     alert_rule_test:

@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: 'The rules of team {{ $labels.team }} keep more spans raw than its budget allows.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrawbudgetexceeded
+      - alert: SpanfoldTeamQuotaExceeded
+        expr: sum by (job, team) (rate(spanfold_cluster_team_spans_total{outcome=~"refused|rejected"}[2m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Team {{ $labels.team }} sends more spans than its quota allows, and its clients may drop them.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldteamquotaexceeded
       - alert: SpanfoldRuleSuspended
         expr: max by (job, rule, team) (spanfold_cluster_rule_suspended)
         labels: {severity: info}

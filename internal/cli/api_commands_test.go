@@ -30,6 +30,7 @@ func runAPICommand(t *testing.T, handler http.HandlerFunc, arguments ...string) 
 		Search SearchCommand     `cmd:""`
 		Trace  TraceCommand      `cmd:""`
 		Status StatusCommand     `cmd:""`
+		Usage  UsageCommand      `cmd:""`
 		Rules  RulesCommand      `cmd:""`
 		Remove NodeRemoveCommand `cmd:""`
 	}
@@ -39,7 +40,7 @@ func runAPICommand(t *testing.T, handler http.HandlerFunc, arguments ...string) 
 	}
 	var stdout strings.Builder
 	for _, flags := range []*APIFlags{
-		&commands.Query.APIFlags, &commands.Trace.APIFlags, &commands.Status.APIFlags,
+		&commands.Query.APIFlags, &commands.Trace.APIFlags, &commands.Status.APIFlags, &commands.Usage.APIFlags,
 		&commands.Rules.Apply.APIFlags, &commands.Rules.Status.APIFlags, &commands.Rules.Preview.APIFlags, &commands.Search.APIFlags,
 	} {
 		flags.stdout = &stdout

@@ -28,6 +28,7 @@ type rootCommand struct {
 	Search   SearchCommand   `cmd:"" help:"Search stored traces with TraceQL."`
 	Trace    TraceCommand    `cmd:"" help:"Show a stored trace."`
 	Status   StatusCommand   `cmd:"" help:"Show the cluster's progress, nodes and problems."`
+	Usage    UsageCommand    `cmd:"" help:"Show what each team sends and costs."`
 	Settings SettingsCommand `cmd:"" help:"Show or change the cluster-wide settings."`
 	Upgrade  UpgradeCommand  `cmd:"" help:"Show or finalize a rolling upgrade."`
 	Backup   BackupCommand   `cmd:"" help:"Save sealed results, traces and rules to a directory."`

@@ -58,8 +58,14 @@ func restrictUsage(ctx context.Context, usage api.Usage) api.Usage {
 	if reader == nil {
 		return usage
 	}
-	isHidden := func(team api.TeamUsage) bool { return !reader.HasTeam(team.Team) }
-	return api.Usage{State: usage.State, End: usage.End, Rules: usage.Rules, Teams: slices.DeleteFunc(slices.Clone(usage.Teams), isHidden)}
+	rows := []api.TeamUsage{}
+	for _, row := range usage.Teams {
+		if reader.HasTeam(row.Team) { // The other shares, and the compression of a block, depend on other teams' values.
+			row.BlockBytes, row.Shares = 0, api.UsageShares{ReceivedSpans: row.Shares.ReceivedSpans}
+			rows = append(rows, row)
+		}
+	}
+	return api.Usage{State: usage.State, End: usage.End, PeriodSeconds: usage.PeriodSeconds, Rules: usage.Rules, Teams: rows}
 }
 
 // restrictVersions deletes the versions whose results the reader of ctx may not see.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
@@ -23,7 +24,8 @@ const measureConcurrency = 256
 type UsageMeter struct {
 	service *Service
 	// teams holds the teams of the newest rule set.
-	teams atomic.Pointer[ruleTeams]
+	teams    atomic.Pointer[ruleTeams]
+	teamSets ruleset.TeamsCache
 }
 
 // ruleTeams holds the team of each recording rule of a rule set. A rule that moves to another team keeps its version.
@@ -36,8 +38,11 @@ type ruleTeams struct {
 func NewUsageMeter(service *Service) *UsageMeter { return &UsageMeter{service: service} }
 
 // GetUsage measures the newest sealed window of each rule, or the newest settled one if windowState
-// is api.StatePartial.
-func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.Usage, error) {
+// is api.StatePartial. The teams' span counts cover period, as far as the coordinator has them.
+func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string, period time.Duration) (api.Usage, error) {
+	if err := validateUsagePeriod(period); err != nil {
+		return api.Usage{}, err
+	}
 	if windowState != api.StateSealed && windowState != api.StatePartial {
 		return api.Usage{}, api.NewBadRequestError(fmt.Errorf("parameter state is %q, expected %s or %s", windowState, api.StateSealed, api.StatePartial))
 	}
@@ -57,7 +62,9 @@ func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.
 	if slices.ContainsFunc(usage.Rules, hasLoss) {
 		usage.State = api.StatePartial
 	}
-	usage.Teams = sumUsageByTeam(usage.Rules)
+	if cpulimit.Exclude(ctx, func() { err = meter.addTeamUsage(&usage, snapshot, period) }); err != nil {
+		return api.Usage{}, err
+	}
 	return restrictUsage(ctx, usage), nil
 }
 
@@ -93,10 +100,13 @@ func (meter *UsageMeter) measureRules(ctx context.Context, snapshot *state.Snaps
 			usage.Team = team
 		}
 		index, _ := slices.BinarySearch(sortedEnds, windowEnd)
+		var spanCount uint64
 		for _, response := range responses {
+			spanCount += response[index][version].SpanCount
 			usage.GroupCount += response[index][version].GroupCount
 			usage.Bytes += response[index][version].Bytes
 		}
+		usage.RuleCost = float64(spanCount) / float64(rule.IntervalSeconds)
 		if usage.GroupCount > 0 {
 			measured = append(measured, usage)
 		}
@@ -153,17 +163,4 @@ func (service *Service) indexVersions(snapshot *state.Snapshot) (map[rules.Versi
 		}
 	}
 	return versions, nil
-}
-
-func sumUsageByTeam(ruleUsages []api.RuleUsage) []api.TeamUsage {
-	sizes := map[string]api.ResultSize{}
-	for _, usage := range ruleUsages {
-		size := sizes[usage.Team]
-		sizes[usage.Team] = api.ResultSize{GroupCount: size.GroupCount + usage.GroupCount, Bytes: size.Bytes + usage.Bytes}
-	}
-	teams := []api.TeamUsage{}
-	for _, team := range slices.Sorted(maps.Keys(sizes)) {
-		teams = append(teams, api.TeamUsage{Team: team, ResultSize: sizes[team]})
-	}
-	return teams
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/boundedcache"
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
@@ -28,7 +29,12 @@ type measureRequest struct {
 }
 
 // windowSizes holds the size of each rule version's rows in one window of one partition.
-type windowSizes map[rules.Version]api.ResultSize
+type windowSizes map[rules.Version]versionSize
+
+type versionSize struct {
+	api.ResultSize
+	SpanCount uint64 `json:"span_count"`
+}
 
 // usageCounter counts rows next to their objects, once for each state of a window.
 type usageCounter struct {
@@ -100,11 +106,14 @@ func (counter *usageCounter) measureWindow(ctx context.Context, scan *resultScan
 	}
 	sizes := windowSizes{}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
-		if key.WindowEnd == windowEnd {
-			size := sizes[key.Version]
-			sizes[key.Version] = api.ResultSize{GroupCount: size.GroupCount + 1, Bytes: size.Bytes + int64(len(key.GroupKey)+len(value))}
+		if key.WindowEnd != windowEnd || scan.versions[key.Version] == nil { // A window's audit has no rule.
+			return nil
 		}
-		return nil
+		spanCount, err := aggregate.DecodeSpanCount(value)
+		size := sizes[key.Version]
+		size.GroupCount, size.Bytes, size.SpanCount = size.GroupCount+1, size.Bytes+int64(len(key.GroupKey)+len(value)), size.SpanCount+spanCount
+		sizes[key.Version] = size
+		return err
 	}
 	if err := scan.readPartition(ctx, partition); err != nil {
 		return nil, err

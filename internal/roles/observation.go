@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams/usage"
 )
 
 const maxListedSuspensions = 10
@@ -35,9 +36,11 @@ type Observation struct {
 	// ExportLagSeconds holds the highest lag of this worker's partitions of each export.
 	ExportLagSeconds map[state.Kind]int64
 	Teams            []*rawbudget.TeamUsage
-	// Snapshot and SuspendedRules are set on the coordinator only, so one node reports on the whole cluster.
+	// Snapshot and the fields below it are set on the coordinator only, so one node reports on the whole cluster.
 	Snapshot       *state.Snapshot
 	SuspendedRules []*rules.Rule
+	ListedTeams    []api.Team
+	TeamTotals     usage.ByTeam
 }
 
 // BuildObservation makes no call to another node. It returns nil until the node has joined the cluster.
@@ -67,6 +70,7 @@ func (node *Node) BuildObservation() *Observation {
 		observation.Teams = worker.budgets.ListTeams()
 		if observation.Snapshot = worker.findCoordinatorSnapshot(); observation.Snapshot != nil {
 			observation.SuspendedRules = worker.rules.ListSuspended(observation.Snapshot)
+			observation.ListedTeams, observation.TeamTotals = node.environment.TeamUsage.GetTeams().List(), worker.coordinator.GetTeamTotals()
 		}
 	}
 	return observation

@@ -13,6 +13,7 @@ import (
 // startCoordinator makes the worker a candidate for the coordinator role.
 func (worker *worker) startCoordinator() {
 	coordinator := cut.NewCoordinator(worker.node.environment, worker.node.monitor)
+	worker.coordinator = coordinator
 	worker.node.loops.Start("coordinate", cut.ElectionInterval, func() error {
 		// While nothing commits, worker.latest is up to a tick older, which would delay a takeover.
 		if snapshot, confirmedAt := worker.node.environment.Follower.GetLatest(); confirmedAt != 0 {

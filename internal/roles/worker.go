@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline/combine"
+	"github.com/spanfold/spanfold/internal/pipeline/cut"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/flushing"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
@@ -36,18 +37,19 @@ type timedSnapshot struct {
 // worker runs the steps cut, decide, store and merge, and reduces the streams that no collector can. Each of its
 // tasks takes its input from the latest snapshot.
 type worker struct {
-	node      *Node
-	rules     *ruleset.Cache
-	teams     ruleset.TeamsCache
-	reducer   *reduce.Reducer
-	objects   *object.Maintainer
-	latest    atomic.Pointer[timedSnapshot]
-	deciders  *decide.Service
-	uploaders sharedList[*compact.Uploader]
-	tasks     []*workerTask
-	trackers  sharedList[*progressTracker]
-	budgets   *rawbudget.Checker
-	ruleSizes *merge.BudgetChecker
+	node        *Node
+	rules       *ruleset.Cache
+	teams       ruleset.TeamsCache
+	reducer     *reduce.Reducer
+	objects     *object.Maintainer
+	latest      atomic.Pointer[timedSnapshot]
+	deciders    *decide.Service
+	uploaders   sharedList[*compact.Uploader]
+	tasks       []*workerTask
+	trackers    sharedList[*progressTracker]
+	budgets     *rawbudget.Checker
+	coordinator *cut.Coordinator
+	ruleSizes   *merge.BudgetChecker
 	// checksBudgets is true once budgets has a task.
 	checksBudgets bool
 	// The first partitionCount partitions and scopeCount scopes have their tasks.

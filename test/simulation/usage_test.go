@@ -42,7 +42,7 @@ func runUsageWithLateSpans(cluster *cluster) {
 	}
 	waitForUsage := func(windowState string, expected int64) {
 		cluster.waitUntil(recoveryTimeout, func() error {
-			usage, err := meter.GetUsage(ctx, windowState)
+			usage, err := meter.GetUsage(ctx, windowState, time.Minute)
 			if err == nil && (len(usage.Rules) != 1 || usage.Rules[0].GroupCount != expected || usage.Rules[0].Bytes < 10*expected) {
 				return fmt.Errorf("the usage is %+v, expected %d groups of at least 10 bytes", usage, expected)
 			}
@@ -65,7 +65,7 @@ func runUsageWithLateSpans(cluster *cluster) {
 			break
 		}
 	}
-	if usage, err := meter.GetUsage(ctx, api.StateSealed); err != nil || len(usage.Rules) != 1 || usage.Rules[0].GroupCount != 30 {
+	if usage, err := meter.GetUsage(ctx, api.StateSealed, time.Minute); err != nil || len(usage.Rules) != 1 || usage.Rules[0].GroupCount != 30 {
 		cluster.failures = append(cluster.failures, err, fmt.Errorf("without a worker the usage is %+v, expected 30 groups", usage))
 	}
 }

@@ -138,6 +138,7 @@ func (flush *flush) copyKeptSpans([]decide.VerdictList) error {
 			SampleRatio: result.detail.GetSampleRatio(result.reason),
 		})
 	}
+	flush.attributeToTeams()
 	if flush.isCombined {
 		flush.undividedChunks = flush.keptEncoder.AppendChunk(flush.undividedChunks, batch, flush.keptRows)
 	} else {

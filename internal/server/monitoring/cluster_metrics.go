@@ -58,6 +58,7 @@ func (output scrape) addClusterMetrics(observation *roles.Observation, queries *
 	for _, rule := range observation.SuspendedRules[:min(len(observation.SuspendedRules), maxNamedCount)] {
 		output.addSample(ruleSuspended, 1, rule.Name, rule.Team)
 	}
+	output.addTeamMetrics(observation)
 	output.addExportRejections(snapshot)
 	output.addExportExpiry(snapshot)
 	if status, err := queries.GetConfirmedStatus(context.Background()); err == nil { // spanfold_ready reports a metadata store that fails.

@@ -25,7 +25,7 @@ var (
 	rejectedByService = defineMetric("spanfold_service_rejected_spans",
 		"Spans rejected in the last minute. For each reason it names 256 services, and sums the rest as (other).", "service", "reason")
 	failedRequests = defineMetric("spanfold_failed_requests_total",
-		"OTLP requests that failed as a whole. Clients retry those that are refused, overloaded or interrupted, and drop those that are unauthorized, too_large or malformed.", "reason")
+		"OTLP requests that failed as a whole. Clients retry those that are refused, overloaded, interrupted or above a quota, and drop those that are unauthorized, too_large or malformed.", "reason")
 	certificateExpiry = defineMetric("spanfold_certificate_expiry_timestamp_seconds",
 		"Unix time at which the node's certificate or a CA of its chain expires. It is absent without --tls-dir.")
 	peerBytes = defineMetric("spanfold_peer_bytes_total",

@@ -127,10 +127,24 @@ interface ResultSize {
   bytes: number;
 }
 
+interface TeamUsage extends ResultSize {
+  team: string;
+  rule_cost: number;
+  received_spans: number;
+  refused_spans: number;
+  rejected_spans: number;
+  stored_bytes: number;
+  block_bytes?: number;
+  max_spans_per_second: number;
+  is_limited: boolean;
+  shares: Partial<Record<"received_spans" | "stored_bytes" | "block_bytes" | "group_count" | "rule_cost", number>>;
+}
+
 interface Usage {
   end: number;
+  period_seconds: number;
   rules: (ResultSize & { rule: string; rule_version: string; team: string })[];
-  teams: (ResultSize & { team: string })[];
+  teams: TeamUsage[];
 }
 
 /** 64-bit integers are decimal strings, and so are doubles that are not finite. */

@@ -12,18 +12,20 @@ type Counts struct {
 	RejectedSpans int64 `json:"rejected_spans,omitempty"`
 	// Requests counts the requests with spans of the three kinds above.
 	Requests int64 `json:"requests,omitempty"`
-	// StoredSpans went to trace blocks. StoredWeight estimates their size, in a unit that only compares teams.
+	// StoredSpans went to trace blocks. StoredBytes is their size before compression, and StoredWeight estimates that after
+	// it, in a unit that only compares teams.
 	StoredSpans  int64 `json:"stored_spans,omitempty"`
+	StoredBytes  int64 `json:"stored_bytes,omitempty"`
 	StoredWeight int64 `json:"stored_weight,omitempty"`
 	// BlockBytes is the size of new trace blocks. They hold the spans of all teams, so only the team "" has it.
 	BlockBytes int64 `json:"block_bytes,omitempty"`
 }
 
 // listFields returns the fields in the order of a report.
-func (counts *Counts) listFields() [7]*int64 {
+func (counts *Counts) listFields() [8]*int64 {
 	return [...]*int64{
 		&counts.ReceivedSpans, &counts.RefusedSpans, &counts.RejectedSpans, &counts.Requests,
-		&counts.StoredSpans, &counts.StoredWeight, &counts.BlockBytes,
+		&counts.StoredSpans, &counts.StoredBytes, &counts.StoredWeight, &counts.BlockBytes,
 	}
 }
 

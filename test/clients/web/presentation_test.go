@@ -130,7 +130,7 @@ func TestPagePresentsResponses(t *testing.T) {
 		"numeric order": checkNumericOrder, "warning text": checkWarningText, "shared span ID": checkSharedSpanID,
 		"ranked quantile": checkRankedQuantile, "stopped server": checkStoppedServer, "folded trace": checkFoldedTrace,
 		"repeated trace ID": checkRepeatedTraceID, "token scope": checkTokenScope, "rule list": checkRuleListRefresh,
-		"earlier interval": checkEarlierInterval, "unsettled window": checkUnsettledWindow,
+		"earlier interval": checkEarlierInterval, "unsettled window": checkUnsettledWindow, "usage": checkUsageView,
 		"deepest error": checkDeepestError, "partial search": checkPartialSearch, "estimated errors": checkEstimatedErrors,
 		"large pipeline": checkLargePipeline, "repeated problems": checkRepeatedProblems, "changed rules": checkChangedRules,
 		"view state": checkViewState, "phone chart": checkPhoneChart, "large graph": checkLargeGraph, "costly error query": checkCostlyErrorQuery,

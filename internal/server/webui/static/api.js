@@ -160,8 +160,8 @@ export async function fetchResults(signal, parameters) {
   return { rows: parseLines(body), warnings };
 }
 
-/** @type {(signal: AbortSignal, state: string) => Promise<Usage>} */
-export const fetchUsage = (signal, state) => fetchDocument("usage", signal, { state });
+/** @type {(signal: AbortSignal, state: string, period?: string) => Promise<Usage>} */
+export const fetchUsage = (signal, state, period = "10m") => fetchDocument("usage", signal, { state, period });
 
 /** @type {(signal: AbortSignal, id: string) => Promise<Trace>} */
 export const fetchTrace = (signal, id) => fetchDocument(`traces/${encodeURIComponent(id)}`, signal);

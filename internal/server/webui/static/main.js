@@ -10,6 +10,7 @@ import { createRulesView } from "./rules_view.js";
 import { createSearchView } from "./search_view.js";
 import { createTraceView } from "./trace_view.js";
 import { parseTraceparent } from "./traceql.js";
+import { createUsageView } from "./usage_view.js";
 import { loadViewState, preserveFocus } from "./view_state.js";
 import { createWindowsView } from "./windows_view.js";
 
@@ -26,6 +27,7 @@ const VIEW_FACTORIES = new Map(Object.entries({
   windows: createWindowsView,
   rules: createRulesView,
   rule: createRuleView,
+  usage: createUsageView,
   rollout: createRolloutView,
   trace: createTraceView,
 }));

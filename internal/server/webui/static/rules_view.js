@@ -66,7 +66,7 @@ export function createRulesView(parameters) {
       }
       for (const row of usage.rules) rowsByVersion.set(row.rule_version, { name: row.rule, ...row, ...rowsByVersion.get(row.rule_version) });
       showRules();
-      teamTable.setRows(usage.teams.sort(compareBytesDescending));
+      teamTable.setRows(usage.teams.filter((row) => row.group_count > 0).sort(compareBytesDescending));
       toolbar.replaceChildren(
         createElement("span", { class: "muted" }, `Result groups and uncompressed bytes in each rule's last window before ${formatDateTime(usage.end)} UTC.`),
         createParameterLinks("rules", parameters, "state", usageState, [["sealed", "Sealed"], ["partial", "Settled"]]),
