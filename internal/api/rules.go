@@ -87,6 +87,9 @@ type Rule struct {
 	MaxBytes        int64             `json:"max_bytes,omitempty"`
 	Export          *bool             `json:"export,omitempty"`     // Present only if false.
 	Suspension      string            `json:"suspension,omitempty"` // The reason why the rule is not evaluated.
+	// MaxSpansPerMinute and Expires, in Unix seconds, limit a keep or sample rule.
+	MaxSpansPerMinute int64 `json:"max_spans_per_minute,omitempty"`
+	Expires           int64 `json:"expires,omitempty"`
 	// Selector is that of a listed team. ExcludedSelectorCount earlier selectors may take spans from it.
 	Selector              string `json:"selector,omitempty"`
 	ExcludedSelectorCount int    `json:"excluded_selector_count,omitempty"`
@@ -133,7 +136,8 @@ type RulesStatus struct {
 	// Collectors maps each live collector's ID to the number of the newest rule set that it holds.
 	Collectors map[string]int64 `json:"collectors"`
 	// Suspended holds the suspended rules, including those whose deletion is pending.
-	Suspended []Rule `json:"suspended,omitempty"`
+	Suspended []Rule        `json:"suspended,omitempty"`
+	Limited   []LimitedRule `json:"limited,omitempty"`
 }
 
 // GetRulesStatus returns the rule sets, without their rules, and the set that each collector holds.

@@ -39,3 +39,14 @@ func (client *Client) ApplyTeams(ctx context.Context, request TeamsRequest) (App
 func (client *Client) ListTeams(ctx context.Context) (TeamList, error) {
 	return fetchDocument[TeamList](ctx, client, http.MethodGet, "/teams", nil)
 }
+
+// LimitedRule is a keep or sample rule that has reached its own limit or its team's raw budget within 5 minutes.
+type LimitedRule struct {
+	Name string `json:"name"`
+	Team string `json:"team"`
+	// Fraction is the share of traces to which the rule applies now.
+	Fraction float64 `json:"fraction"`
+	// LimitedAt is the Unix time at which it last ignored a match.
+	LimitedAt int64 `json:"limited_at"`
+	RawBudget int64 `json:"raw_budget,omitempty"`
+}

@@ -20,6 +20,7 @@ type rootCommand struct {
 	Cluster  ClusterCommand  `cmd:"" help:"Run a cluster on this machine, with one process per node."`
 	Node     NodeCommand     `cmd:"" help:"Run, drain or remove one node."`
 	Rules    RulesCommand    `cmd:"" help:"Manage rules."`
+	Teams    TeamsCommand    `cmd:"" help:"Manage teams."`
 	Certs    CertsCommand    `cmd:"" help:"Create certificates."`
 	Tokens   TokensCommand   `cmd:"" help:"Create and revoke tokens."`
 	Generate GenerateCommand `cmd:"" help:"Send the traffic of a seeded synthetic fleet."`

@@ -62,10 +62,15 @@ func (flags *APIFlags) applyRequest(ctx context.Context, request api.ApplyReques
 	if err != nil {
 		return err
 	}
+	return flags.writeApplyResponse(response, "rules")
+}
+
+// writeApplyResponse takes what the request has applied as subject.
+func (flags *APIFlags) writeApplyResponse(response api.ApplyResponse, subject string) error {
 	return flags.writeDocument(response, func(output *printer) {
 		defer output.printList("Not evaluated until `spanfold rules resume`", formatPairs("%s: %s", response.Suspended))
 		if response.Unchanged {
-			output.printLine("No changes: rule set %d already has these rules.", response.RuleSet)
+			output.printLine("No changes: rule set %d already has these %s.", response.RuleSet, subject)
 			return
 		}
 		if response.ActiveFrom > 0 {

@@ -120,6 +120,12 @@ func formatRuleFields(rule *api.Rule, includeOwner bool) []string {
 	if !rule.Keep && rule.MaxBytes != rules.DefaultMaxBytes {
 		fields = append(fields, fmt.Sprint("max_bytes: ", rule.MaxBytes))
 	}
+	if rule.MaxSpansPerMinute > 0 {
+		fields = append(fields, fmt.Sprint("max_spans_per_minute: ", rule.MaxSpansPerMinute))
+	}
+	if rule.Expires > 0 {
+		fields = append(fields, "expires: "+formatUnixTime(rule.Expires))
+	}
 	if rule.Selector != "" {
 		fields = append(fields, fmt.Sprintf("team's selector: %s, after %d overlapping ones", rule.Selector, rule.ExcludedSelectorCount))
 	}

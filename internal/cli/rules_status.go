@@ -54,6 +54,12 @@ func printRulesStatus(output *printer, status api.RulesStatus) {
 	output.printLine("%d of %d live collectors hold rule set %d.", collectorCounts[newestNumber], len(status.Collectors), newestNumber)
 	output.printList("Outdated collectors", formatPairs("%s: rule set %d", outdatedCollectors))
 	printSuspendedRules(output, status.Suspended)
+	var limited []string
+	for _, rule := range status.Limited {
+		limited = append(limited, fmt.Sprintf("%s (team %s): applies to %.3g%% of the traces; last ignored a match at %s",
+			rule.Name, rule.Team, 100*rule.Fraction, formatUnixTime(rule.LimitedAt)))
+	}
+	output.printList("Rules at their limit or their team's raw budget", limited)
 }
 
 func printSuspendedRules(output *printer, ruleList []api.Rule) {

@@ -11,7 +11,7 @@ type RuleSelectionFlags struct {
 	APIFlags
 
 	Rules []string `arg:"" name:"rule" help:"Names of the rules."`
-	Team  string   `help:"Fail unless the rules belong to this team."`
+	Team  string   `help:"Fail unless the rules belong to this team. A token without the admin scope needs it."`
 }
 
 // RulesSuspendCommand creates a rule set in which some rules are not evaluated.

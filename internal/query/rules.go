@@ -123,6 +123,11 @@ func (service *Service) GetRulesStatus(ctx context.Context) (api.RulesStatus, er
 	for _, rule := range restrictRules(ctx, suspended) {
 		status.Suspended = append(status.Suspended, *rules.FormatRule(rule))
 	}
+	for _, rule := range service.environment.KeepLimiter.GetDirective().ListLimitedRules(snapshot.Coordinator.ClusterTime) {
+		if teams.GetReader(ctx).HasTeam(rule.Team) {
+			status.Limited = append(status.Limited, rule)
+		}
+	}
 	reports, _ := service.fetchReports(snapshot) // GetStatus reports a coordinator that does not answer.
 	for _, node := range snapshot.Nodes {
 		if report := reports[node.ID]; report != nil && node.HasRole(state.RoleCollector) {

@@ -151,7 +151,7 @@ func (worker *worker) startExports(snapshot *state.Snapshot) {
 // startConfiguredTasks starts the tasks that the worker's flags and settings enable, unless they run.
 func (worker *worker) startConfiguredTasks(snapshot *state.Snapshot) {
 	worker.startExports(snapshot)
-	if !worker.checksBudgets && worker.node.limits.RawBudget.WithOverrides(snapshot.WorkerSettings.BudgetSettings).IsEnabled() {
+	if !worker.checksBudgets && worker.budgets.IsNeeded(snapshot) {
 		worker.checksBudgets = true
 		worker.startPartitionTask("check raw budgets", 0, worker.budgets.Advance)
 	}

@@ -155,7 +155,7 @@ func (node *Node) Start() error {
 		node.worker = startWorker(node)
 	}
 	polling.ServePolls(environment.Network, node.handlePoll)
-	rawbudget.ServeUsage(environment.Network, func() rawbudget.Usage {
+	rawbudget.ServeUsage(environment, func() rawbudget.Usage {
 		return node.sumRawUsage((*reduce.Reducer).GetRawUsage)
 	})
 	node.isRunning.Store(true)

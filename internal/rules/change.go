@@ -68,7 +68,7 @@ func IndexByName(ruleList []*Rule) map[string]*Rule {
 func (r *Rule) isEquivalent(other *Rule) bool {
 	return r.Version == other.Version && r.Group == other.Group && r.Team == other.Team &&
 		r.MaxGroups == other.MaxGroups && r.MaxBytes == other.MaxBytes && r.Suspension == other.Suspension &&
-		r.SkipsExport == other.SkipsExport
+		r.SkipsExport == other.SkipsExport && r.MaxSpansPerMinute == other.MaxSpansPerMinute && r.Expiry == other.Expiry
 }
 
 // ListNames returns the rule names of changes. No result is nil, so each is a list in JSON.
@@ -104,6 +104,7 @@ func FormatRule(rule *Rule) *api.Rule {
 	formatted := &api.Rule{
 		Name: rule.Name, Version: rule.Version.String(), Group: rule.Group, Team: rule.Team, Keep: rule.Keep, SampleRatio: rule.SampleRatio,
 		Expression: rule.Expression, IntervalSeconds: rule.IntervalSeconds, Labels: rule.Labels, Suspension: rule.Suspension,
+		MaxSpansPerMinute: rule.MaxSpansPerMinute, Expires: rule.Expiry,
 	}
 	if rule.Ownership != nil {
 		formatted.Selector, formatted.ExcludedSelectorCount = rule.Ownership.GetSelector()

@@ -18,6 +18,8 @@ type Scope struct {
 	PruneGroups []string
 	// IsRollback replaces all rules (of Team) even without Prune.
 	IsRollback bool
+	// IsTeamScoped is true if the token of the update lacks the admin scope.
+	IsTeamScoped bool
 }
 
 func (scope Scope) isPruned(rule *Rule) bool {
@@ -65,6 +67,7 @@ func (scope Scope) Combine(current []*Rule, applied Definitions) ([]*Rule, error
 		return nil, err
 	}
 	inheritSuspensions(combined, current)
+	scope.markAppliedByTeam(combined, current)
 	slices.SortFunc(combined, func(a, b *Rule) int { return strings.Compare(a.Name, b.Name) })
 	return combined, nil
 }

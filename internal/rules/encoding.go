@@ -31,25 +31,28 @@ const (
 
 // storedRule is a Rule without the derived fields Version and Query.
 type storedRule struct {
-	Name             string            `json:"name"`
-	Group            string            `json:"group"`
-	Team             string            `json:"team"`
-	Expression       string            `json:"expr"`
-	Keep             bool              `json:"keep,omitempty"`
-	SampleRatio      *float64          `json:"sample_ratio,omitempty"`
-	Labels           map[string]string `json:"labels,omitempty"`
-	IntervalSeconds  int64             `json:"interval_seconds"`
-	JoinWindows      int64             `json:"join_windows,omitempty"`
-	MaxGroups        int               `json:"max_groups"`
-	MaxBytes         int64             `json:"max_bytes"`
-	SkipsExport      bool              `json:"skips_export,omitempty"`
-	Suspension       string            `json:"suspension,omitempty"`
-	IsLegacy         bool              `json:"legacy,omitempty"`
-	IsRevised        bool              `json:"revised,omitempty"`
-	ConvertsUnit     bool              `json:"converts_unit,omitempty"`
-	JoinsGroupFields bool              `json:"joins_group_fields,omitempty"`
-	TrimsTraceIDs    bool              `json:"trims_trace_ids,omitempty"`
-	HasWideIntegers  bool              `json:"wide_integers,omitempty"`
+	Name              string            `json:"name"`
+	Group             string            `json:"group"`
+	Team              string            `json:"team"`
+	Expression        string            `json:"expr"`
+	Keep              bool              `json:"keep,omitempty"`
+	SampleRatio       *float64          `json:"sample_ratio,omitempty"`
+	Labels            map[string]string `json:"labels,omitempty"`
+	IntervalSeconds   int64             `json:"interval_seconds"`
+	JoinWindows       int64             `json:"join_windows,omitempty"`
+	MaxGroups         int               `json:"max_groups"`
+	MaxBytes          int64             `json:"max_bytes"`
+	SkipsExport       bool              `json:"skips_export,omitempty"`
+	Suspension        string            `json:"suspension,omitempty"`
+	IsLegacy          bool              `json:"legacy,omitempty"`
+	IsRevised         bool              `json:"revised,omitempty"`
+	ConvertsUnit      bool              `json:"converts_unit,omitempty"`
+	JoinsGroupFields  bool              `json:"joins_group_fields,omitempty"`
+	TrimsTraceIDs     bool              `json:"trims_trace_ids,omitempty"`
+	HasWideIntegers   bool              `json:"wide_integers,omitempty"`
+	MaxSpansPerMinute int64             `json:"max_spans_per_minute,omitempty"`
+	Expiry            int64             `json:"expires,omitempty"`
+	IsAppliedByTeam   bool              `json:"applied_by_team,omitempty"`
 	// Of the rules in an array that have the same Ownership, only the first stores it. The others have its
 	// OwnershipNumber, which counts from 1.
 	Ownership       string     `json:"ownership,omitempty"`
@@ -64,6 +67,7 @@ func newStoredRule(rule *Rule) storedRule {
 		MaxBytes: rule.MaxBytes, SkipsExport: rule.SkipsExport, Suspension: rule.Suspension,
 		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
 		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs, HasWideIntegers: rule.HasWideIntegers,
+		MaxSpansPerMinute: rule.MaxSpansPerMinute, Expiry: rule.Expiry, IsAppliedByTeam: rule.IsAppliedByTeam,
 		Ownership: rule.Ownership.Encode(), Teams: rule.teamSet.List(),
 	}
 }
@@ -155,6 +159,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
 			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers, SkipsExport: source.SkipsExport,
 			JoinWindows: source.JoinWindows, SampleRatio: source.SampleRatio,
+			MaxSpansPerMinute: source.MaxSpansPerMinute, Expiry: source.Expiry, IsAppliedByTeam: source.IsAppliedByTeam,
 		}
 		if ownerships, err = rule.decodeTeams(source, ownerships); err != nil {
 			return nil, fmt.Errorf("decode rule set: rule %q: %w", rule.Name, err)

@@ -151,7 +151,8 @@ func (p *setParser) parseInterval(node *yaml.Node) int64 {
 
 // parseRule completes rule, which holds the group's settings, from node.
 func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
-	values := p.ReadMapping(node, "a rule", "record", "keep", "sample", "ratio", "expr", "labels", "max_groups", "max_bytes", "export", "join_windows")
+	values := p.ReadMapping(node, "a rule", "record", "keep", "sample", "ratio", "expr", "labels", "max_groups", "max_bytes", "export", "join_windows",
+		"max_spans_per_minute", "expires")
 	if values == nil {
 		return
 	}
@@ -173,6 +174,7 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 			p.ReportErrorf(values[key].Line, "rule %q: %s applies to recording rules only", rule.Name, key)
 		}
 	}
+	p.parseKeepLimits(values, &rule)
 	rule.Labels = p.parseLabels(values["labels"])
 	rule.MaxGroups = int(p.ReadPositiveInteger(values, "max_groups", DefaultMaxGroups))
 	rule.MaxBytes = p.ReadPositiveInteger(values, "max_bytes", DefaultMaxBytes)

@@ -44,8 +44,12 @@ type Rule struct {
 	MaxGroups   int
 	MaxBytes    int64
 	SkipsExport bool // The rule file says `export: false`. Like the budgets, it is not part of Version.
-	Version     Version
-	Query       *traceql.Query
+	// MaxSpansPerMinute and Expiry, in Unix seconds, limit a keep or sample rule unless they are 0.
+	MaxSpansPerMinute, Expiry int64
+	// IsAppliedByTeam is true if a token without the admin scope made the rule's last change.
+	IsAppliedByTeam bool
+	Version         Version
+	Query           *traceql.Query
 	// Ownership is nil unless Team is listed. The rule then matches only the spans that it owns. See BindTeams.
 	Ownership *teams.Ownership
 	// Suspension is the reason why the rule is not evaluated, or empty. Rule files cannot set it.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -22,8 +21,11 @@ const (
 	maxEncodedSetBytes = 16 << 20
 	// propagationSeconds is the time for a collector to learn of a rule set and load it.
 	propagationSeconds = 2
-	maxApplyAttempts   = 50
-	maxConflictDelay   = 100 * time.Millisecond
+	// maxRolloutLagSeconds is how long after its activation a team's rule set may reach a collector, which stores all spans
+	// raw if it lacks the set at the end of the hold.
+	maxRolloutLagSeconds = 20
+	maxApplyAttempts     = 50
+	maxConflictDelay     = 100 * time.Millisecond
 )
 
 // Apply creates a rule set from the newest one and the request. Concurrent calls take effect in some order,
@@ -37,6 +39,9 @@ func Apply(ctx context.Context, environment *state.Environment, store meta.Store
 		if seconds < 0 || seconds > maxDelaySeconds+propagationSeconds {
 			return api.ApplyResponse{}, api.NewBadRequestError(fmt.Errorf("a rollout, overlap or activation delay is %d s, expected 0 to %d s", seconds, maxDelaySeconds))
 		}
+	}
+	if request.IsTeamScoped {
+		request.RolloutSeconds = min(request.RolloutSeconds, *request.ActivateAfterSeconds+maxRolloutLagSeconds)
 	}
 	proposed, err := newProposal(environment, store, request)
 	if err != nil {
@@ -118,8 +123,8 @@ func (update *setUpdate) authorizeSampleRatios(clusterRatio float64) error {
 		rule := change.After
 		isLowering := rule != nil && rule.IsSample() && *rule.SampleRatio < clusterRatio
 		if update.request.IsTeamScoped && isLowering && (change.Before == nil || change.Before.Version != rule.Version) {
-			return &api.Error{StatusCode: http.StatusForbidden, Message: fmt.Sprintf(
-				"sample rule %q has the ratio %v, below the cluster's %v, which needs the admin scope", rule.Name, *rule.SampleRatio, clusterRatio)}
+			return newForbiddenError(
+				"sample rule %q has the ratio %v, below the cluster's %v, which needs the admin scope", rule.Name, *rule.SampleRatio, clusterRatio)
 		}
 	}
 	return nil
@@ -143,6 +148,9 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	update.delayed = nil
 	activations, writes, err := update.extendSchedule(snapshot)
 	if err != nil {
+		return api.ApplyResponse{}, err
+	}
+	if err := update.authorizeTeamChanges(snapshot); err != nil {
 		return api.ApplyResponse{}, err
 	}
 	isUnchanged := update.isUnchanged()

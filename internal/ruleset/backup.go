@@ -101,7 +101,8 @@ func ListScheduleWrites(
 		Number: newest.Number + 1, AppliedAt: coordinator.ClusterTime, AppliedBy: appliedBy,
 		From:      max(newest.From, coordinator.FirstWindow, coordinator.FixedBefore),
 		Intervals: newest.Intervals, RuleCount: newest.RuleCount, JoinWindows: newest.JoinWindows, JoinInterval: newest.JoinInterval,
-		LowestSampleRatio: newest.LowestSampleRatio, LowestPositiveRatio: newest.LowestPositiveRatio, TeamsHash: newest.TeamsHash,
+		LowestSampleRatio: newest.LowestSampleRatio, LowestPositiveRatio: newest.LowestPositiveRatio,
+		TeamsHash: newest.TeamsHash, HasLimitedRules: newest.HasLimitedRules,
 	}
 	activations[len(activations)-1].Until = copied.From
 	copiedSet, _ := listSetWrites(copied.Number, newest.Encoded, maxInlineBytes)

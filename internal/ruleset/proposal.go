@@ -67,6 +67,7 @@ func newProposal(environment *state.Environment, store meta.Store, request api.A
 		environment: environment, store: store, request: request,
 		scope: rules.Scope{Team: request.Team, Prune: request.Prune, PruneGroups: slices.Sorted(slices.Values(request.PruneGroups)), IsRollback: request.RollbackTo != nil},
 	}
+	proposed.scope.IsTeamScoped = request.IsTeamScoped
 	if request.Teams != nil {
 		return proposed, proposed.parseTeams()
 	}
@@ -160,7 +161,7 @@ func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []r
 	if err != nil {
 		return nil, nil, api.NewBadRequestError(err)
 	}
-	if combined, err = proposed.retainSuspensions(rules.BindTeams(combined, proposed.teams), newest); err != nil {
+	if combined, err = proposed.retainSuspensions(combined, newest); err != nil {
 		return nil, nil, err
 	}
 	changes := rules.Compare(newest, combined)

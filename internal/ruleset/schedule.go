@@ -152,6 +152,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 				added.LowestPositiveRatio = state.SelectLowerPositive(added.LowestPositiveRatio, *rule.SampleRatio)
 			}
 		}
+		added.HasLimitedRules = slices.ContainsFunc(set.ruleList, (*rules.Rule).IsLimited)
 		describeJoins(&added, set.ruleList)
 		if index > 0 {
 			added.ChangesFrom = planned[0].from

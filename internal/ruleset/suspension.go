@@ -37,7 +37,9 @@ func (proposed *proposal) combineRules(newest []*rules.Rule) ([]*rules.Rule, err
 	if proposed.isInPlace() {
 		return proposed.applyInPlace(newest), nil
 	}
-	return proposed.scope.Combine(newest, proposed.applied)
+	applied := proposed.applied
+	applied.Rules = rules.BindTeams(applied.Rules, proposed.teams)
+	return proposed.scope.Combine(newest, applied)
 }
 
 // isInPlace reports whether the proposal modifies the running and the pending versions of rules, and no definition.
@@ -49,7 +51,7 @@ func (proposed *proposal) applyInPlace(ruleList []*rules.Rule) []*rules.Rule {
 	if proposed.request.Teams != nil {
 		return rules.BindTeams(ruleList, proposed.teams)
 	}
-	return proposed.scope.SetSuspension(ruleList, proposed.request.Suspension.Rules, proposed.request.Suspension.Reason)
+	return proposed.scope.SetSuspension(ruleList, proposed.request.Suspension.Rules, proposed.getSuspensionReason())
 }
 
 // retainSuspensions suspends each added or changed rule that cancels the pending deletion of a suspended rule.

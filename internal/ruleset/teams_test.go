@@ -119,3 +119,47 @@ func TestChangeOfTeamsEndsOverlap(t *testing.T) {
 	fixture.applyRequest(newTeamsRequest("a=x", "b=y"))
 	fixture.expectNamespaces(2*hour, "a2=x")
 }
+
+func TestTeamEndsOnlyItsOwnSuspension(t *testing.T) {
+	fixture := newScheduleFixture(t)
+	fixture.addMinutelyRules("a", "b")
+	fixture.setTime(hour)
+	newRequest := func(name, reason string) api.ApplyRequest {
+		return api.ApplyRequest{Team: "a", IsTeamScoped: true, Suspension: &api.Suspension{Rules: []string{name}, Reason: reason, Resume: reason == ""}}
+	}
+	fixture.expectRefusal(newRequest("b", "test"), `belongs to team "b"`)
+	fixture.applyRequest(newRequest("a", "test"))
+	fixture.expectRules(hour, "b1")
+	fixture.applyRequest(newRequest("a", ""))
+	fixture.expectRules(hour, "a1 b1")
+	fixture.suspendRule("a", false)
+	fixture.expectRefusal(newRequest("a", ""), "an operator has suspended")
+	fixture.expectRefusal(newRequest("a", "test"), "an operator has suspended")
+}
+
+func TestOnlyRulesThatTeamChangedHaveItsBudget(t *testing.T) {
+	fixture := newScheduleFixture(t)
+	for _, step := range []struct {
+		isTeamScoped    bool
+		bound, expected string
+	}{{false, "1s", "false false"}, {true, "2s", "false true"}, {false, "2s", "false true"}, {false, "3s", "false false"}} {
+		content := "groups: [{name: a, rules: [{keep: fixed, expr: '{}'}, {keep: slow, expr: '{ duration > " + step.bound + " }'}]}]"
+		response := fixture.applyRequest(api.ApplyRequest{Files: []api.RuleFile{{Content: content}}, Team: "a", IsTeamScoped: step.isTeamScoped})
+		ruleList, err := ReadSet(fixture.environment.Meta, response.RuleSet)
+		otlptest.CheckNoError(t, err)
+		if actual := fmt.Sprint(ruleList[0].HasTeamBudget(), ruleList[1].HasTeamBudget()); actual != step.expected {
+			t.Errorf("after %+v, the rules have the team's budget: %s", step, actual)
+		}
+	}
+}
+
+func TestTeamCannotActivateRulesBeforeTheirRollout(t *testing.T) {
+	fixture := newScheduleFixture(t)
+	fixture.applyRequest(api.ApplyRequest{
+		Files: []api.RuleFile{ruleEdit{name: "a", intervalSeconds: 60}.formatFile()}, Team: "a", IsTeamScoped: true,
+		RolloutSeconds: day, ActivateAfterSeconds: new(int64(5)),
+	})
+	if actual := fixture.readSnapshot().Schedule.Activations[0].RolloutSeconds; actual != 5+maxRolloutLagSeconds {
+		t.Errorf("the rollout has %d s, expected %d", actual, 5+maxRolloutLagSeconds)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/packed"
+	"github.com/spanfold/spanfold/internal/rules/keeplimit"
 	"github.com/spanfold/spanfold/internal/teams/usage"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -25,11 +26,12 @@ type Environment struct {
 	// Catalog is Meta, with the method that packs the catalog. Only compaction needs it.
 	Catalog *packed.Store
 	// Cluster has an ID once Meta has responded. A copy of the cluster at other addresses has another one.
-	Cluster   *clusterid.Binding
-	View      LatestView
-	Clock     ClusterClock
-	StepTimes steptime.Recorder
-	TeamUsage usage.Meter
+	Cluster     *clusterid.Binding
+	View        LatestView
+	Clock       ClusterClock
+	StepTimes   steptime.Recorder
+	TeamUsage   usage.Meter
+	KeepLimiter keeplimit.Limiter
 	// MinRelayedNodeCount, unless 0, replaces defaultMinRelayedNodeCount.
 	MinRelayedNodeCount int
 	// RegisteredVersion was active when the process registered.

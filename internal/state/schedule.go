@@ -36,6 +36,8 @@ type Activation struct {
 	LowestPositiveRatio float64 `json:"lowest_positive_ratio,omitempty"`
 	// TeamsHash identifies the teams of the set. It is empty without teams.
 	TeamsHash string `json:"teams_hash,omitempty"`
+	// HasLimitedRules is true if any rule of the set has Rule.IsLimited.
+	HasLimitedRules bool `json:"limited_rules,omitempty"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
 	// Abandoned holds the windows of the set's rules that an operator has given up.
@@ -88,6 +90,8 @@ func (activation Activation) HasWindowsAfter(time int64) bool {
 type Schedule struct {
 	Versioned
 	Activations []Activation `json:"activations"`
+	// TeamLocks holds, by team, the time until which its token cannot start a recording rule.
+	TeamLocks map[string]int64 `json:"team_locks,omitempty"`
 	// SampleMinima holds the applies whose sample rules have set a new lowest ratio, oldest first.
 	SampleMinima []SampleMinimum `json:"sample_minima,omitempty"`
 	// LowestPositiveRatio is the lowest of all activations, also of those that have left the schedule.

@@ -55,9 +55,9 @@ func newSelectorIndex(selectors []*selector) *selectorIndex {
 	return index
 }
 
-// appendMatches fills the empty buffer with the ascending indexes of the selectors that match resource.
-func (index *selectorIndex) appendMatches(buffer []int32, resource []byte) []int32 {
-	candidates := append(buffer, index.unindexed...)
+// appendMatches fills the empty slice candidates with the ascending indexes of the selectors that match resource.
+func (index *selectorIndex) appendMatches(candidates []int32, resource []byte) []int32 {
+	candidates = append(candidates, index.unindexed...)
 	var seenBuffer [8]*valueIndex
 	seen := seenBuffer[:0]
 	for attribute := range otlp.IterateField(resource, resourceAttributesField) {

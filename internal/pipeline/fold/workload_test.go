@@ -101,9 +101,13 @@ func BenchmarkFlush(b *testing.B) {
 }
 
 func measureFlush(b *testing.B, config workload.Config, batch *spanbatch.Batch) {
+	measureRules(b, generateWorkloadRules(b, config), batch)
+}
+
+func measureRules(b *testing.B, ruleList []*rules.Rule, batch *spanbatch.Batch) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	aggregator := NewAggregator(fixedProgram{match.Compile(generateWorkloadRules(b, config))})
+	aggregator := NewAggregator(fixedProgram{match.Compile(ruleList)})
 	inputs, spanCount := listInputs(batch), float64(len(batch.Rows))
 	addNanos, finishNanos, runBytes := math.Inf(1), math.Inf(1), 0
 	for b.Loop() {

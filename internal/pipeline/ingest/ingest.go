@@ -125,7 +125,7 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	case digester.keepProgram == nil:
 		entry.Flags |= digest.FlagRulesUnavailable
 	default:
-		if effect := digester.keepEvaluator.Evaluate(span); effect.KeepsTrace {
+		if effect := digester.keepEvaluator.Evaluate(span); effect.KeepsTrace || entry.Flags&digest.FlagOutOfWindow != 0 && effect.HasReachedBound() {
 			entry.Flags |= digest.FlagKeepRule
 		} else if entry.Flags&digest.FlagOutOfWindow == 0 {
 			digester.policy = digest.AppendPolicy(digester.policy[:0], effect)
@@ -143,7 +143,7 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 		return errors.New("this collector has not received the admission floor yet")
 	}
 	if program := ingester.rollout.Current().KeepProgram; program != pass.keepProgram {
-		pass.keepProgram, pass.keepEvaluator = program, tracepolicy.NewEvaluator(program)
+		pass.keepProgram, pass.keepEvaluator = program, ingester.newKeepEvaluator(program)
 	}
 	now := max(view.FindAdmissionTime(), environment.Scheduler.Now().Unix())
 	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}

@@ -31,7 +31,7 @@ type usageNetwork struct {
 }
 
 func (network usageNetwork) Call(string, transport.Method, time.Duration, ...[]byte) ([]byte, error) {
-	return state.Encode(network.usage.ListDescending()), nil
+	return state.Encode(usageAnswer{Usage: network.usage.ListDescending()}), nil
 }
 
 // checkerFixture is a cluster in which rule "large" of the first set exceeds the budget, and rule "small" does not.

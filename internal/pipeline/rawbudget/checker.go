@@ -12,16 +12,20 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/recent"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/keeplimit"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 const (
-	checkInterval = 5 * time.Second
+	checkInterval = keeplimit.StepInterval
 	// maxResultAge ends the results of a worker that has lost partition 0.
 	maxResultAge = 4 * checkInterval
 	// Reduce has a backlog if it lags by backlogDelay more than the hold and two flushes.
 	backlogDelay = 15 * time.Second
+	// maxBacklogDelay bounds the backlog for which the limits wait.
+	maxBacklogDelay = 10 * time.Minute
 	// maxSnapshotGap is the longest time without a snapshot in which the checker cannot have missed a backlog.
 	maxSnapshotGap = 10 * time.Second
 	// correctionSeconds exceeds the default delay of an apply plus a window of a minute. A version that ends within it
@@ -84,11 +88,24 @@ type Checker struct {
 	backlogExpiry time.Duration
 	// observedUntil is the uptime by which the next snapshot must arrive to continue the observation of backlogs.
 	observedUntil time.Duration
+
+	teamsCache ruleset.TeamsCache
+	teams      *teams.Set
+	// hasTeamBudget holds the teams of the evaluated rules with Rule.HasTeamBudget.
+	hasTeamBudget map[string]bool
+	controller    keeplimit.Controller
+	directive     *keeplimit.Directive
+	earlyReports  []keeplimit.Report // The answers to the directive, which the next step counts.
+	// excessStarts holds the uptime since which each team's recording rules have exceeded its budget.
+	excessStarts map[string]time.Duration
+	rounds       map[string]suspensionRounds // By team.
 }
 
 // NewChecker returns a checker that has no result yet.
 func NewChecker(environment *state.Environment, cache *ruleset.Cache, config Config, applyRules ApplyFunc) *Checker {
-	return &Checker{environment: environment, flagConfig: config, config: config, applyRules: applyRules, cache: cache}
+	return &Checker{
+		environment: environment, flagConfig: config, config: config, applyRules: applyRules, cache: cache, rounds: map[string]suspensionRounds{},
+	}
 }
 
 // Advance checks the budgets, if a check is due.
@@ -104,37 +121,56 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 	if previous := checker.latest.Load(); previous != nil && uptime-previous.uptime < checkInterval {
 		return nil
 	}
-	if checker.config = checker.flagConfig.WithOverrides(snapshot.WorkerSettings.BudgetSettings); !checker.config.IsEnabled() {
+	checker.config = checker.flagConfig.WithOverrides(snapshot.WorkerSettings.BudgetSettings)
+	hasLimits := hasLimitedRules(snapshot.Schedule) || !checker.controller.IsIdle()
+	if !checker.config.IsEnabled() && !hasLimits {
 		checker.latest.Store(&checkResult{uptime: uptime})
 		return nil
 	}
 	if err := checker.loadRules(snapshot); err != nil {
 		return err
 	}
-	teams := checker.sumByTeam(fetchClusterUsage(checker.environment, snapshot))
-	checker.latest.Store(&checkResult{teams: teams, uptime: uptime})
-	if !checker.config.SuspendOverBudget || uptime < checker.backlogExpiry {
-		return nil
+	usage, reports := fetchClusterUsage(checker.environment, snapshot, checker.directive)
+	overflows := checker.sumOverflows(usage)
+	if hasLimits {
+		minDelay := snapshot.Settings.Hold + snapshot.Settings.FlushInterval
+		storeDelay := min(max(time.Duration(lagSeconds)*time.Second, minDelay), minDelay+maxBacklogDelay)
+		checker.limitKeepRules(snapshot, reports, overflows, storeDelay+checkInterval)
 	}
+	teamUsages := checker.sumByTeam(usage, checker.getReportedBudget)
+	checker.latest.Store(&checkResult{teams: teamUsages, uptime: uptime})
 	var failure error
-	for _, team := range teams {
-		if names := team.selectExcessRules(); len(names) > 0 {
-			// BaseRuleSet protects a rule that its team has corrected since the snapshot.
-			_, err := checker.applyRules(context.Background(), api.ApplyRequest{
-				Suspension: &api.Suspension{Rules: names, Reason: "the team " + team.formatExcess()}, BaseRuleSet: &checker.setNumber, AppliedBy: "(raw budget)",
-			})
-			if failure = errors.Join(failure, err); err == nil {
-				checker.environment.Logger.Warn("suspended rules above a raw budget", "team", team.Team, "rules", names, "span_count", team.SpanCount, "budget", team.Budget)
+	if checker.config.SuspendOverBudget && uptime >= checker.backlogExpiry {
+		for _, team := range teamUsages {
+			if _, isSet := checker.config.findBudget(team.Team, checker.teams); isSet {
+				suspension := &api.Suspension{Rules: team.selectExcessRules(), Reason: "the team " + team.formatExcess()}
+				failure = errors.Join(failure, checker.suspendRules(team, suspension))
+				overflows = slices.DeleteFunc(overflows, func(other *TeamUsage) bool { return other.Team == team.Team && len(suspension.Rules) > 0 })
 			}
 		}
 	}
-	return failure
+	return errors.Join(failure, checker.stopOverflows(snapshot, overflows, uptime < checker.backlogExpiry))
+}
+
+// getReportedBudget returns 0 for a rule that has no budget, or whose usage is about to end.
+func (checker *Checker) getReportedBudget(rule RuleKey) int64 {
+	if !checker.isEvaluated[rule] {
+		return 0
+	}
+	if rule.HasTeamBudget {
+		return checker.config.getEnforcedBudget(rule.Team, checker.teams)
+	}
+	budget, _ := checker.config.findBudget(rule.Team, checker.teams)
+	return budget
 }
 
 // loadRules classifies the rules of the sets that have not ended.
-func (checker *Checker) loadRules(snapshot *state.Snapshot) error {
+func (checker *Checker) loadRules(snapshot *state.Snapshot) (err error) {
 	schedule, horizon := snapshot.Schedule, snapshot.Coordinator.ClusterTime+correctionSeconds
 	if err := checker.cache.Load(schedule.Activations); err != nil {
+		return err
+	}
+	if checker.teams, err = checker.teamsCache.Read(checker.environment.Meta, schedule); err != nil {
 		return err
 	}
 	sets, nextWindows := checker.cache.ListSets(), map[int64]int64{} // The latter is by interval.
@@ -148,7 +184,11 @@ func (checker *Checker) loadRules(snapshot *state.Snapshot) error {
 	}
 	checker.setNumber = schedule.FindNewestNumber()
 	checker.isEvaluated, checker.isEnding = map[RuleKey]bool{}, map[RuleKey]bool{}
+	checker.hasTeamBudget = map[string]bool{}
 	markRule := func(rule *rules.Rule, isEnding bool) {
+		if rule.HasTeamBudget() {
+			checker.hasTeamBudget[rule.Team] = true
+		}
 		checker.isEvaluated[NewRuleKey(rule)], checker.isEnding[NewRuleKey(rule)] = true, isEnding
 	}
 	for _, rule := range ruleset.ListActiveRules(schedule, sets, horizon) {
@@ -167,12 +207,12 @@ func (checker *Checker) loadRules(snapshot *state.Snapshot) error {
 	return nil
 }
 
-// sumByTeam omits the rules whose usage is about to end.
-func (checker *Checker) sumByTeam(usage Usage) (teams []*TeamUsage) {
+// sumByTeam omits the rules for which getBudget returns 0.
+func (checker *Checker) sumByTeam(usage Usage, getBudget func(RuleKey) int64) (teamUsages []*TeamUsage) {
 	teamsByName := map[string]*TeamUsage{}
 	for _, rule := range usage.ListDescending() {
-		budget := checker.config.getBudget(rule.Team)
-		if budget == 0 || !checker.isEvaluated[rule.RuleKey] {
+		budget := getBudget(rule.RuleKey)
+		if budget == 0 {
 			continue
 		}
 		if teamsByName[rule.Team] == nil {
@@ -180,14 +220,14 @@ func (checker *Checker) sumByTeam(usage Usage) (teams []*TeamUsage) {
 		}
 		team := teamsByName[rule.Team]
 		team.rules, team.SpanCount = append(team.rules, rule), team.SpanCount+rule.SpanCount
-		if !checker.isEnding[rule.RuleKey] {
+		if checker.isEvaluated[rule.RuleKey] && !checker.isEnding[rule.RuleKey] {
 			team.suspendable = append(team.suspendable, rule)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(teamsByName)) {
-		teams = append(teams, teamsByName[name])
+		teamUsages = append(teamUsages, teamsByName[name])
 	}
-	return teams
+	return teamUsages
 }
 
 // ListTeams returns the teams with a budget and any usage at a recent check. It is safe for concurrent use.

@@ -16,7 +16,7 @@ func TestSelectExcessRules(t *testing.T) {
 	}
 	usage[RuleKey{Name: "at_limit0", Team: "at_limit", MaxGroups: 1}] = 5000 // From before the team corrected the rule.
 	actual := map[string][]string{}
-	for _, team := range checker.sumByTeam(usage) {
+	for _, team := range checker.sumByTeam(usage, checker.getReportedBudget) {
 		actual[team.Team] = team.selectExcessRules()
 	}
 	if expected := "map[above:[above1] at_limit:[] far_above:[far_above2 far_above0] large:[]]"; fmt.Sprint(actual) != expected {

@@ -9,13 +9,15 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/rules/keeplimit"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // Config holds the budgets. Those of the worker with partition 0 apply.
 type Config struct {
-	RawBudget         int64            `default:"0" help:"Spans per minute, over the whole cluster, that the rules of one team may keep raw. 0 is unlimited. Give every worker the same value."`
-	TeamRawBudget     map[string]int64 `help:"Replaces --raw-budget for one team." placeholder:"TEAM=SPANS"`
+	RawBudget         int64            `default:"0" help:"Spans per minute, over the whole cluster, that the rules of one team may keep raw. With 0, that is 10000 for a listed team and for the rules that a team's token applied, and otherwise unlimited. Give every worker the same value."`
+	TeamRawBudget     map[string]int64 `help:"Replaces --raw-budget for one team. 0 is unlimited." placeholder:"TEAM=SPANS"`
 	SuspendOverBudget bool             `help:"Suspend the rules that keep the most spans raw, until their team is within its raw budget."`
 }
 
@@ -57,9 +59,21 @@ func ValidateOverrides(overrides api.BudgetSettings) error {
 	return Config{}.WithOverrides(overrides).Validate()
 }
 
-func (config Config) getBudget(team string) int64 {
+// findBudget returns the budget that the teams file or the config sets for team, where 0 is unlimited.
+func (config Config) findBudget(team string, teamSet *teams.Set) (budget int64, isSet bool) {
+	if budget, isSet := keeplimit.FindListedBudget(teamSet, team); isSet {
+		return budget, true
+	}
 	if budget, isSet := config.TeamRawBudget[team]; isSet {
+		return budget, true
+	}
+	return config.RawBudget, config.RawBudget > 0
+}
+
+// getEnforcedBudget returns the budget of the team's rules that have Rule.HasTeamBudget.
+func (config Config) getEnforcedBudget(team string, teamSet *teams.Set) int64 {
+	if budget, isSet := config.findBudget(team, teamSet); isSet {
 		return budget
 	}
-	return config.RawBudget
+	return keeplimit.DefaultBudget
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/keeplimit"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -19,17 +20,21 @@ const (
 
 // RuleKey holds everything that determines which spans a rule keeps raw, so a corrected rule starts at 0.
 type RuleKey struct {
-	Name      string        `json:"name"`
-	Team      string        `json:"team"`
-	Version   rules.Version `json:"version"`
-	Keep      bool          `json:"keep,omitempty"`
-	MaxGroups int           `json:"max_groups"`
-	MaxBytes  int64         `json:"max_bytes"`
+	Name          string        `json:"name"`
+	Team          string        `json:"team"`
+	Version       rules.Version `json:"version"`
+	Keep          bool          `json:"keep,omitempty"`
+	MaxGroups     int           `json:"max_groups"`
+	MaxBytes      int64         `json:"max_bytes"`
+	HasTeamBudget bool          `json:"has_team_budget,omitempty"`
 }
 
 // NewRuleKey returns the key of rule.
 func NewRuleKey(rule *rules.Rule) RuleKey {
-	return RuleKey{Name: rule.Name, Team: rule.Team, Version: rule.Version, Keep: rule.Keep, MaxGroups: rule.MaxGroups, MaxBytes: rule.MaxBytes}
+	return RuleKey{
+		Name: rule.Name, Team: rule.Team, Version: rule.Version, Keep: rule.Keep, MaxGroups: rule.MaxGroups, MaxBytes: rule.MaxBytes,
+		HasTeamBudget: rule.HasTeamBudget(),
+	}
 }
 
 // Usage counts the spans of the last minute that exceeded a recording rule's cardinality budget, or matched a keep rule.
@@ -54,25 +59,35 @@ func (usage Usage) ListDescending() []RuleUsage {
 	return entries
 }
 
-// ServeUsage answers the calls of the cluster's Checker with this node's usage.
-func ServeUsage(network transport.Network, getUsage func() Usage) {
-	transport.HandleJSON(network, transport.MethodGetRawUsage, func(struct{}) ([]RuleUsage, error) { return getUsage().ListDescending(), nil })
+// usageAnswer is one node's answer to the Checker.
+type usageAnswer struct {
+	Usage  []RuleUsage      `json:"usage"`
+	Report keeplimit.Report `json:"report"`
 }
 
-// fetchClusterUsage sums the usage of the nodes that answer. A missing answer can only lower the result.
-func fetchClusterUsage(environment *state.Environment, snapshot *state.Snapshot) Usage {
-	answers := make([][]RuleUsage, len(snapshot.Nodes))
-	_ = platform.RunParallel(environment.Scheduler, len(answers), fetchConcurrency, func(index int) (err error) {
-		if node := snapshot.Nodes[index]; snapshot.IsReachable(node.ID) {
-			answers[index], err = transport.CallJSON[[]RuleUsage](environment.Network, node.FormatTarget(), transport.MethodGetRawUsage, fetchTimeout, struct{}{})
+// ServeUsage answers the calls of the cluster's Checker with this node's usage, and applies their directives.
+func ServeUsage(environment *state.Environment, getUsage func() Usage) {
+	transport.HandleJSON(environment.Network, transport.MethodGetRawUsage, func(directive *keeplimit.Directive) (usageAnswer, error) {
+		return usageAnswer{getUsage().ListDescending(), environment.KeepLimiter.ExchangeReport(directive, environment.Scheduler.Uptime())}, nil
+	})
+}
+
+// fetchClusterUsage sends directive, which may be nil, and sums the usage of the nodes that answer. A missing answer
+// can only lower the result.
+func fetchClusterUsage(environment *state.Environment, snapshot *state.Snapshot, directive *keeplimit.Directive) (_ Usage, reports []keeplimit.Report) {
+	answers := make([]usageAnswer, len(snapshot.Nodes))
+	_ = platform.RunParallel(environment.Scheduler, len(answers), fetchConcurrency, func(index int) error {
+		if node := snapshot.Nodes[index]; snapshot.IsReachable(node.ID) { // One node's failure must not keep the directive from others.
+			answers[index], _ = transport.CallJSON[usageAnswer](environment.Network, node.FormatTarget(), transport.MethodGetRawUsage, fetchTimeout, directive)
 		}
-		return err
+		return nil
 	})
 	usage := Usage{}
 	for _, answer := range answers {
-		for _, entry := range answer {
+		for _, entry := range answer.Usage {
 			usage[entry.RuleKey] += entry.SpanCount
 		}
+		reports = append(reports, answer.Report)
 	}
-	return usage
+	return usage, reports
 }

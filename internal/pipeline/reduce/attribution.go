@@ -12,14 +12,17 @@ import (
 
 // attributeToRules counts a stored span for the raw budgets of:
 //
-//   - the keep rules that it matches by itself;
-//   - the rule whose trace bound keeps its trace;
+//   - the keep rules that it matches by itself, unless they are limited;
+//   - the rule whose trace bound keeps its trace, which every limited keep rule has;
 //   - the sample rules that it matches, and that select its trace although the cluster's ratio does not.
 //
 // Evaluating the rules again here, for those spans only, adds nothing to ingest.
 func (flush *flush) attributeToRules(row *spanbatch.Row, flags digest.Flags, result disposition) error {
 	isSampled := result.reason == traceblock.ReasonSample
-	if flush.Rollout == nil || !isSampled && result.reason != traceblock.ReasonRule {
+	if !isSampled && result.reason != traceblock.ReasonRule {
+		return nil
+	}
+	if flush.countForLimits(row, result); flush.Rollout == nil {
 		return nil
 	}
 	program := flush.Rollout.Current().KeepProgram
@@ -38,8 +41,7 @@ func (flush *flush) attributeToRules(row *spanbatch.Row, flags digest.Flags, res
 		if !program.HasSampleRules() {
 			return nil
 		}
-		settings := flush.environment.Settings.WithChange(flush.environment.View.Get().SettingsChange)
-		if hash = digest.HashTrace(&row.TraceID); hash.IsSampled(settings.SampleRatio) {
+		if hash = digest.HashTrace(&row.TraceID); flush.isSampledByCluster(hash) {
 			return nil
 		}
 	} else if countRule(program.FindRule(uint32(result.detail))); flags&digest.FlagKeepRule == 0 {
@@ -53,9 +55,24 @@ func (flush *flush) attributeToRules(row *spanbatch.Row, flags digest.Flags, res
 		flush.keepEvaluator = tracepolicy.NewEvaluator(program)
 	}
 	for _, clause := range flush.keepEvaluator.MatchClauses(span) {
-		if rule := clause.Rule; isSampled && rule.IsSample() && hash.IsSampled(*rule.SampleRatio) || !isSampled && clause.KeepsEveryTrace() {
+		if rule := clause.Rule; isSampled && rule.IsSample() && hash.IsSampled(*rule.SampleRatio) || !isSampled && clause.KeepsEveryTrace() && !rule.IsLimited() {
 			countRule(rule)
 		}
 	}
 	return nil
+}
+
+func (flush *flush) isSampledByCluster(hash digest.TraceHash) bool {
+	return hash.IsSampled(flush.environment.Settings.WithChange(flush.environment.View.Get().SettingsChange).SampleRatio)
+}
+
+// countForLimits reports every span of a trace that a rule keeps. It needs no rule set, so it covers deleted rules.
+func (flush *flush) countForLimits(row *spanbatch.Row, result disposition) {
+	switch limiter := &flush.environment.KeepLimiter; {
+	case !limiter.IsActive() || result.detail == 0:
+	case result.reason == traceblock.ReasonRule:
+		limiter.CountStored(uint32(result.detail))
+	case !flush.isSampledByCluster(digest.HashTrace(&row.TraceID)):
+		limiter.CountSampled(result.detail.GetSampleRatio(result.reason))
+	}
 }

@@ -21,6 +21,11 @@ type Effect struct {
 	Bounds []Bound
 }
 
+// HasReachedBound reports whether the span keeps its trace through a bound that every trace reaches.
+func (effect *Effect) HasReachedBound() bool {
+	return len(effect.Bounds) == 1 && effect.Bounds[0].IsReachedBy(0, 0)
+}
+
 // Bound holds inclusive lower bounds, both of which a trace must reach.
 type Bound struct {
 	MinDuration  time.Duration

@@ -1,6 +1,7 @@
 package tracepolicy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -11,10 +12,10 @@ import (
 // Program is a compiled set of keep and sample rules. It is immutable.
 type Program struct {
 	// filters has one rule for each of clauses.
-	filters                    *match.Program
-	clauses                    []Clause
-	needsTimes, hasSampleRules bool
-	rulesByTag                 map[uint32]*rules.Rule
+	filters                                           *match.Program
+	clauses                                           []Clause
+	needsTimes, hasSampleRules, hasLimitedSampleRules bool
+	rulesByTag                                        map[uint32]*rules.Rule
 }
 
 // Clause is a sample rule, or one alternative of a keep rule. The Bound of one that reads no trace field is reached by
@@ -41,6 +42,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 			continue
 		}
 		program.rulesByTag[ComputeRuleTag(rule)], program.hasSampleRules = rule, program.hasSampleRules || rule.IsSample()
+		program.hasLimitedSampleRules = program.hasLimitedSampleRules || rule.IsSample() && rule.IsLimited()
 		for _, alternative := range rule.ListAlternatives() {
 			query := *rule.Query
 			query.Filter = alternative.Filter
@@ -64,8 +66,11 @@ type Evaluator struct {
 	Program *Program
 	// Filters evaluates the conditions on the span.
 	Filters *match.Evaluator
-	matched []*Clause
-	effect  Effect
+	// AdmitMatch, unless nil, decides whether the match of a limited rule takes effect. With any limited sample rule it
+	// also gets the matches of the other sample rules.
+	AdmitMatch func(*Clause, *otlp.Span) bool
+	matched    []*Clause
+	effect     Effect
 }
 
 // NewEvaluator returns an evaluator of program.
@@ -77,7 +82,9 @@ func NewEvaluator(program *Program) *Evaluator {
 func (evaluator *Evaluator) MatchClauses(span *otlp.Span) []*Clause {
 	evaluator.matched = evaluator.matched[:0]
 	for _, matched := range evaluator.Filters.Evaluate(span) {
-		evaluator.matched = append(evaluator.matched, &evaluator.Program.clauses[matched.RuleIndex])
+		if clause := &evaluator.Program.clauses[matched.RuleIndex]; !clause.Rule.IsExpired(span.EndUnixNanos) {
+			evaluator.matched = append(evaluator.matched, clause)
+		}
 	}
 	return evaluator.matched
 }
@@ -87,13 +94,20 @@ func (evaluator *Evaluator) Evaluate(span *otlp.Span) *Effect {
 	effect := &evaluator.effect
 	effect.KeepsTrace, effect.NeedsTimes, effect.HasRatio, effect.Ratio = false, evaluator.Program.needsTimes, false, 0
 	effect.Bounds = effect.Bounds[:0]
-	for _, matched := range evaluator.Filters.Evaluate(span) {
-		switch clause := &evaluator.Program.clauses[matched.RuleIndex]; {
+	clauses := evaluator.MatchClauses(span)
+	// The match of a limited rule becomes a Bound that every trace reaches, so that all spans of the trace get its tag.
+	if slices.ContainsFunc(clauses, func(clause *Clause) bool { return clause.KeepsEveryTrace() && !clause.Rule.IsLimited() }) {
+		*effect = Effect{KeepsTrace: true, Bounds: effect.Bounds}
+		return effect
+	}
+	for _, clause := range clauses {
+		isCounted := clause.Rule.IsLimited() || clause.Rule.IsSample() && evaluator.Program.hasLimitedSampleRules
+		switch {
+		case effect.HasReachedBound(): // No further rule adds a span.
+			return effect
+		case isCounted && evaluator.AdmitMatch != nil && !evaluator.AdmitMatch(clause, span):
 		case clause.Rule.IsSample():
 			effect.HasRatio, effect.Ratio = true, max(effect.Ratio, *clause.Rule.SampleRatio)
-		case clause.KeepsEveryTrace():
-			*effect = Effect{KeepsTrace: true, Bounds: effect.Bounds[:0]}
-			return effect
 		default:
 			effect.Bounds = AddBound(effect.Bounds, clause.Bound)
 		}

@@ -100,7 +100,7 @@ func authorizeRuleChange(request *http.Request, change api.ApplyRequest) (string
 	principal := security.GetPrincipal(request.Context())
 	err := principal.RequireScope(security.ScopeAdmin)
 	switch {
-	case err == nil || change.Suspension != nil: // A team must not resume a rule that an operator has suspended.
+	case err == nil:
 	case change.Team == "":
 		err = fmt.Errorf("%w, or --team to change the rules of one team", err)
 	default:

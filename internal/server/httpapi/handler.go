@@ -39,6 +39,7 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 	addTraceRoutes(mux, service)
 	mux.Handle("GET /spanfold/v1/status", serveJSON(func(request *http.Request) (any, error) { return service.GetConfirmedStatus(request.Context()) }))
 	addRuleRoutes(mux, service)
+	addTeamRoutes(mux, service)
 	addWebRoutes(mux, service)
 	addPreviewRoute(mux, service)
 	addBackupRoutes(mux, service)

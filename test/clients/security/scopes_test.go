@@ -5,9 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/security"
 )
 
 // tokenNames are those of the deployment page, with the scopes admin, ingest, read and rules:checkout.
@@ -71,11 +68,10 @@ func (cluster *deployment) testTeamScopes(t *testing.T) {
 	}
 	cluster.expectFailure(t, `echo "groups: [{name: health, team: checkout, rules: [{sample: health, expr: '{}', ratio: 0}]}]" > health.yaml; `+
 		"spanfold rules apply health.yaml --team checkout"+asTeam, "needs the admin scope")
-	credentials, err := security.ClientConfig{CAFile: cluster.resolvePath("certs", "ca.crt"), TokenFile: cluster.resolvePath("checkout-ci.token")}.LoadCredentials()
-	requireNoError(t, err)
-	_, err = api.NewClientWithCredentials("https://"+cluster.hosts[0]+":9480", credentials).ApplyRules(t.Context(),
-		api.ApplyRequest{Team: "checkout", Suspension: &api.Suspension{Rules: []string{"checkout_requests"}, Resume: true}})
-	expectError(t, "resume a rule of the token's team", err, `needs "admin"`)
+	cluster.expectFailure(t, "spanfold rules resume checkout_requests"+asTeam, `needs "admin"`)
+	cluster.expectFailure(t, "spanfold rules suspend search_requests --team checkout"+asTeam, `belongs to team "search"`)
+	cluster.expectFailure(t, "echo 'teams: []' > teams.yaml; spanfold teams apply teams.yaml"+asTeam, `needs "admin"`)
+	cluster.expectOutput(t, "spanfold rules resume checkout_requests --team checkout"+asTeam, "No changes")
 
 	cluster.expectOutput(t, "sed s/_requests/_copy/ checkout.yaml | tail -n 2 | cat checkout.yaml - > more.yaml; spanfold rules diff more.yaml --team checkout"+asTeam, "1 added")
 	cluster.expectOutput(t, "spanfold rules apply more.yaml --team checkout --prune"+asTeam, "Created rule set 3")
