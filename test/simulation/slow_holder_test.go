@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 // measureStepDelays returns, for each of the next flushCount flushes, the time from its start until step has reached it.
@@ -22,43 +23,56 @@ func (cluster *cluster) measureStepDelays(step state.Kind, flushCount int) (dela
 	return delays
 }
 
-// findOrAddSpareWorker returns a worker that has no partition, and is neither the coordinator nor a combiner.
-func (cluster *cluster) findOrAddSpareWorker() *machine {
-	for {
-		snapshot := cluster.readSnapshot()
-		busyIDs := slices.Concat(snapshot.Coordinator.Assignments, []string{snapshot.Coordinator.Leader.ID}, slices.Collect(maps.Values(snapshot.AssignCombiners())))
-		for _, worker := range cluster.listMachines(state.RoleWorker) {
-			if !slices.Contains(busyIDs, worker.id) {
-				return worker
-			}
-		}
+// addSpareWorker returns a new worker, which has no partition and is not the coordinator. A zone's first worker by ID
+// is its combiner.
+func (cluster *cluster) addSpareWorker(t *testing.T, isCombiner bool) *machine {
+	for len(cluster.listMachines(state.RoleWorker)) <= cluster.settings.PartitionCount {
 		cluster.addMachine(state.RoleWorker)
 		cluster.sleep(10 * time.Second)
 	}
+	added := &machine{id: "worker-spare", roles: []string{state.RoleWorker}, disk: simulation.NewDisk(cluster.World)}
+	if isCombiner {
+		added.id = "spare-worker"
+	}
+	cluster.machines = append(cluster.machines, added)
+	cluster.startNode(added)
+	cluster.sleep(10 * time.Second)
+	snapshot := cluster.readSnapshot()
+	combinerIDs := slices.Collect(maps.Values(snapshot.AssignCombiners()))
+	if slices.Contains(snapshot.Coordinator.Assignments, added.id) || slices.Contains(combinerIDs, added.id) != isCombiner {
+		t.Errorf("the assignments are %v and the combiners %v, expected %s to have no partition, and isCombiner=%t",
+			snapshot.Coordinator.Assignments, combinerIDs, added.id, isCombiner)
+	}
+	return added
 }
 
 // The simulated CPU probe omits SchedulingDelay, so the coordinator does not find the worker slow, and no call to it
-// times out. Only hedges avoid it. They do not apply to a combiner.
+// times out. Only hedges avoid it.
 func TestSlowHolderDoesNotDelayFlushes(t *testing.T) {
-	runScenario(t, func(cluster *cluster) {
-		const flushCount, schedulingDelay = 12, 500 * time.Millisecond
-		cluster.separateRoles()
-		for range 4 {
-			cluster.addMachine(state.RoleCollector)
-		}
-		for _, target := range cluster.listMachines(state.RoleCollector) {
-			cluster.startPinnedClient(target, 3*time.Minute, time.Second, 0)
-		}
-		cluster.sleep(30 * time.Second)
-		holder := cluster.findOrAddSpareWorker()
-		holder.process.SchedulingDelay = schedulingDelay
-		delays := cluster.measureStepDelays(state.KindMerge, flushCount)
-		if limit := 2 * schedulingDelay; slices.Max(delays) > limit {
-			t.Errorf("the flushes reach merge after %v, expected at most %s", delays, limit)
-		}
-		holder.process.SchedulingDelay = 0
-		cluster.checkPromises()
-	}, setShortTimeouts)
+	t.Parallel()
+	for name, isCombiner := range map[string]bool{"holder": false, "holder and combiner": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(cluster *cluster) {
+				const flushCount, schedulingDelay = 12, 500 * time.Millisecond
+				cluster.separateRoles()
+				for range 4 {
+					cluster.addMachine(state.RoleCollector)
+				}
+				for _, target := range cluster.listMachines(state.RoleCollector) {
+					cluster.startPinnedClient(target, 3*time.Minute, time.Second, 0)
+				}
+				cluster.sleep(30 * time.Second)
+				holder := cluster.addSpareWorker(t, isCombiner)
+				holder.process.SchedulingDelay = schedulingDelay
+				delays := cluster.measureStepDelays(state.KindMerge, flushCount)
+				if limit := 2 * schedulingDelay; slices.Max(delays) > limit {
+					t.Errorf("the flushes reach merge after %v, expected at most %s", delays, limit)
+				}
+				holder.process.SchedulingDelay = 0
+				cluster.checkPromises()
+			}, setShortTimeouts)
+		})
+	}
 }
 
 func TestSlowCollectorDoesNotDelayDecide(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/transport"
+	"github.com/spanfold/spanfold/internal/transport/hedge"
 )
 
 const (
@@ -46,6 +47,7 @@ type Client struct {
 	retryTime time.Duration
 	// suspension is the duration of the latest suspension, or 0 after a success.
 	suspension time.Duration
+	hedger     hedge.Hedger
 }
 
 // NewClient returns a client without a combiner.
@@ -83,7 +85,10 @@ func (client *Client) Submit(flush *Flush, residualBytes int) (commit func() (me
 		return commitAlone
 	}
 	endWait := environment.StartWait(steptime.Reduce, steptime.Copying)
-	_, err := environment.Network.Call(combiner.FormatTarget(), transport.MethodSubmitOutput, callTimeout, id, encoded)
+	combiner, err := client.selectResponsiveCombiner(combiner)
+	if err == nil {
+		_, err = environment.Network.Call(combiner.FormatTarget(), transport.MethodSubmitOutput, callTimeout, id, encoded)
+	}
 	if endWait(); err != nil {
 		client.recordFailure(err)
 		return commitAlone

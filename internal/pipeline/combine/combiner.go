@@ -132,7 +132,11 @@ func countWrites(entries []*entry) (writeCount int) {
 	return writeCount
 }
 
+// handleAwait answers an empty request at once, which measures the combiner's latency.
 func (combiner *Combiner) handleAwait(request []byte) ([]byte, error) {
+	if len(request) == 0 {
+		return nil, nil
+	}
 	decoder := codec.NewDecoder(request)
 	id := decoder.ReadUint64()
 	combiner.mutex.Lock()
