@@ -26,7 +26,7 @@ var errWorkerOverloaded = fmt.Errorf("is serving its limit of %d calls of querie
 type workerCall struct {
 	snapshot  *state.Snapshot
 	partition int
-	// holders replace the partition's worker if that does not answer.
+	// holders replace the worker of the partition's merge if that does not answer.
 	holders []string
 	method  transport.Method
 	request []byte
@@ -53,8 +53,8 @@ func (service *Service) serveWorkerCalls(method transport.Method, handle workerH
 // callWorker runs call on the first worker that can, or else on this node. It fails if a worker refuses it for its load.
 func (service *Service) callWorker(ctx context.Context, call workerCall) (response []byte, err error) {
 	environment, candidates := service.environment, call.holders
-	if assignments := call.snapshot.Coordinator.Assignments; call.partition < len(assignments) {
-		candidates = slices.Concat(assignments[call.partition:call.partition+1], call.holders)
+	if id := call.snapshot.Coordinator.FindStepWorker(state.KindMerge, call.partition); id != "" {
+		candidates = slices.Concat([]string{id}, call.holders)
 	}
 	var cancellation transport.Cancellation
 	defer context.AfterFunc(ctx, func() { cancellation.Cancel(context.Cause(ctx)) })()

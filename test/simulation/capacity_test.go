@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
@@ -189,10 +190,10 @@ func TestCapacityOfTwoZonesSuffices(t *testing.T) {
 	runLoadedCluster(t, size, func(run *loadedCluster) { runZoneLossAndReturn(run, maxFaultSettleDelay) })
 }
 
-// Workers that are a fifth busy have half of the capacity above. Most seeds then exceed maxFaultSettleDelay, but not
-// all, so a pass does not show a fix. See journal/zone-loss-at-scale.md.
+// Workers that are a fifth busy have half of the capacity above. Some seeds then exceed maxFaultSettleDelay while the
+// partitions load, so a pass does not show a fix. See journal/slow-hosts.md.
 func TestCapacityOfTwoBusyZonesSuffices(t *testing.T) {
-	const maxKnownDelay = 2 * time.Minute
+	const maxKnownDelay = time.Minute
 	size := clusterSize{collectorCount: 60, workerCount: 9, spanRate: 300, referenceWorkerCPUSeconds: 0.19}
 	runLoadedCluster(t, size, func(run *loadedCluster) {
 		if actual := runZoneLossAndReturn(run, maxKnownDelay); actual > maxFaultSettleDelay {
@@ -217,15 +218,17 @@ func TestCapacityOfOneCollectorFalls(t *testing.T) {
 	runLoadedCluster(t, selectSize(clusterSize{collectorCount: 24, workerCount: 3, spanRate: 300}), runCollectorWithThirdOfCPU)
 }
 
-// The partition moves only if the coordinator recognizes the headroom of the other workers.
+// The delay has its limit from the start of the fault, and delegates make a move needless.
 func runWorkerWithThirdOfCPU(run *loadedCluster) {
 	steady, slow := run.limitToReferenceCapacity(), drawElement(run.cluster, run.workers...)
 	run.divideCPU(slow, workerCoreCount)
-	run.observeFor("slow worker", 2*time.Minute)
-	if assignments := run.readSnapshot().Coordinator.Assignments; slices.Contains(assignments, slow.id) {
-		run.t.Errorf("the assignments are %v, expected none to %s", assignments, slow.id)
+	run.expectCurrent(run.observeFor("slow worker", 150*time.Second), steady.maxSettleDelay+maxAddedSettleDelay)
+	record := run.readSnapshot().Coordinator
+	for partition := range record.Assignments {
+		if record.FindStepWorker(state.KindStore, partition) == slow.id || record.FindStepWorker(state.KindMerge, partition) == slow.id {
+			run.t.Errorf("the delegates are %v, expected them to have the tasks of partition %d on %s", record.Delegates, partition, slow.id)
+		}
 	}
-	run.expectCurrent(run.observeFor("final", 30*time.Second), steady.maxSettleDelay+maxAddedSettleDelay)
 }
 
 func TestCapacityOfOneWorkerFalls(t *testing.T) {

@@ -3,6 +3,7 @@ package cut
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
@@ -25,10 +26,15 @@ func logChanges(logger *slog.Logger, previous, next *state.Coordinator, poll *po
 	if ids := listAddedIDs(next.Unreachable, previous.Unreachable); len(ids) > 0 {
 		logger.Info("nodes are no longer unreachable", "nodes", ids)
 	}
-	if ids := listAddedIDs(slices.Sorted(slices.Values(previous.SlowWorkers)), next.SlowWorkers); len(ids) > 0 {
-		sample := cmp.Or(poll.LastReports[ids[0]], &state.Report{}).CPU
-		logger.Warn("a worker is much slower than the others", "node", ids[0], "busy_percent", sample.BusyPercent,
+	for _, id := range listAddedIDs(slices.Sorted(slices.Values(previous.SlowWorkers)), next.SlowWorkers) {
+		sample := cmp.Or(poll.LastReports[id], &state.Report{}).CPU
+		logger.Warn("a worker is much slower than the others", "node", id, "busy_percent", sample.BusyPercent, "load_percent", sample.LoadPercent,
 			"probe_duration", sample.ProbeDuration, "median_probe_duration", poll.FindMedianProbeDuration())
+	}
+	for _, name := range slices.Sorted(maps.Keys(next.Delegates)) {
+		if id := next.Delegates[name]; id != previous.Delegates[name] {
+			logger.Info("delegated a slow worker's task", "task", name, "to", id)
+		}
 	}
 	if count := len(previous.Assignments); count > 0 && len(next.Assignments) > count {
 		logger.Info("split the partitions", "previous_count", count, "count", len(next.Assignments))

@@ -23,6 +23,8 @@ const (
 	avoidanceDuration = 10 * time.Minute
 	// A worker that answers no poll for pauseTickCount ticks is paused.
 	pauseTickCount = 2
+	// Measured loads rank targets in steps of loadRankPercent.
+	loadRankPercent = 5
 )
 
 // Placer is what one term of a coordinator remembers of its moves. Its times are coordinator uptimes.
@@ -38,7 +40,7 @@ type Placer struct {
 func NewPlacer() *Placer {
 	return &Placer{
 		avoidedUntil: map[string]time.Duration{}, followingSince: map[int]time.Duration{},
-		slowness: slowDetector{lastSlowAt: map[string]time.Duration{}},
+		slowness: slowDetector{speeds: map[string]workerSpeed{}, lastSlowAt: map[string]time.Duration{}},
 	}
 }
 
@@ -71,7 +73,7 @@ func (placer *Placer) newPlacement(snapshot *state.Snapshot, poll *polling.Resul
 	return current
 }
 
-// PlacePartitions sets next.Assignments, next.Followers and next.SlowWorkers.
+// PlacePartitions sets next.Assignments, next.Followers, next.Delegates and next.SlowWorkers.
 func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
 	maps.DeleteFunc(placer.avoidedUntil, func(_ string, endTime time.Duration) bool { return endTime <= poll.EndUptime })
 	current := placer.newPlacement(snapshot, poll)
@@ -81,6 +83,7 @@ func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.S
 	current.startMoves()
 	maps.DeleteFunc(placer.followingSince, func(partition int, _ time.Duration) bool { return current.followers[partition] == "" })
 	next.Assignments, next.Followers, next.SlowWorkers = current.assignments, current.followers, slowWorkers
+	next.Delegates = current.assignDelegates()
 	next.AreWorkersBusy = placer.slowness.headroom.isSaturated()
 }
 
@@ -141,7 +144,7 @@ func encodeFlag(isSet bool) int {
 
 // selectTarget returns the best of workers that has no partition, or memory for another. It returns "" if none has.
 // The best answers polls, is not avoided, has the lowest computeTargetLoad, has had no slow CPU recently, is not the
-// coordinator, and is in the zone with the fewest partitions, in that order.
+// coordinator, is in the zone with the fewest partitions, and has the lowest measured load, in that order.
 func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 	zoneCounts := map[string]int{}
 	for partition := range current.assignments {
@@ -154,7 +157,7 @@ func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 		partitionCount, isSilent := current.countPartitions(node.ID), current.poll.SilentTicks[node.ID] >= pauseTickCount
 		rank := []int{
 			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), current.computeTargetLoad(node.ID), encodeFlag(current.slowness.wasRecentlySlow(node.ID)),
-			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone],
+			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone], current.poll.LastReports[node.ID].CPU.LoadPercent / loadRankPercent,
 		}
 		if (partitionCount == 0 || current.hasMemory(node.ID)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {
 			bestID, bestRank = node.ID, rank

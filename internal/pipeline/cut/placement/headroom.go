@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxMedianDelay = 15 * time.Second
 	// Partitions catch up unevenly, so the workers have no headroom for recoveryDuration after an overload.
 	recoveryDuration = 2 * time.Minute
+	// A worker has spare CPU time up to maxSpareLoadPercent. Its load omits the kernel's work for the network.
+	maxSpareLoadPercent = 60
 )
 
 // headroomMonitor tells whether a typical worker could take another partition. If not, a move only adds the load of
@@ -30,6 +33,9 @@ type headroomMonitor struct {
 	busyTicks       []bool
 	recoveryEndTime time.Duration
 	hasHeadroom     bool
+	// hasSpareCPU is true if the median worker has measured spare CPU time. If the cluster is behind nevertheless, it is
+	// waiting for a few workers, and a move adds to no overload.
+	hasSpareCPU bool
 }
 
 func findMedianProgress(cursors []*state.StepCursor) state.Progress {
@@ -39,8 +45,10 @@ func findMedianProgress(cursors []*state.StepCursor) state.Progress {
 	return cursors[len(cursors)/2].GetProgress()
 }
 
-// observeTick must be called once per tick, at the uptime now.
-func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, now time.Duration) {
+// observeTick must be called once per tick.
+func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, poll *polling.Result) {
+	now, loadPercent := poll.EndUptime, findMedianLoadPercent(poll)
+	monitor.hasSpareCPU = loadPercent > 0 && loadPercent <= maxSpareLoadPercent
 	findMedian := func(step state.Kind) state.Progress { return findMedianProgress(snapshot.Cursors.ListStep(step)) }
 	settings, stored := snapshot.Settings, findMedian(state.KindStore)
 	if snapshot.Coordinator.ClusterTime-stored.CoveredTime > state.ToSeconds(settings.Hold+2*settings.FlushInterval+maxMedianDelay) {
@@ -76,4 +84,19 @@ func hasBusyMedianStore(snapshot *state.Snapshot) bool {
 		busyCount += encodeFlag(snapshot.Cursors.Store[index].Cut < reducedCut)
 	}
 	return 2*busyCount > len(snapshot.Cursors.Store)
+}
+
+// findMedianLoadPercent returns the upper median over the workers that have reported a sample, or 0.
+func findMedianLoadPercent(poll *polling.Result) int {
+	var loadPercents []int
+	for _, report := range poll.LastReports {
+		if report.CPU.ProbeDuration > 0 {
+			loadPercents = append(loadPercents, report.CPU.LoadPercent)
+		}
+	}
+	if len(loadPercents) == 0 {
+		return 0
+	}
+	slices.Sort(loadPercents)
+	return loadPercents[len(loadPercents)/2]
 }

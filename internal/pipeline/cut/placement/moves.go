@@ -48,6 +48,11 @@ func (current *placement) isCatchingUp(isExempt func(ownerID string) bool) bool 
 	return false
 }
 
+// canMoveWhileBehind is true if most workers have spare CPU time, and none is loading a partition that it must serve.
+func (current *placement) canMoveWhileBehind() bool {
+	return current.slowness.headroom.hasSpareCPU && current.poll.IsDecideServing(current.snapshot)
+}
+
 // listIdleTargets returns the available workers that follow no partition. Each loads one at a time.
 func (current *placement) listIdleTargets(includesAvoided bool) []*state.Node {
 	followerIDs := slices.Collect(maps.Values(current.followers))
@@ -61,12 +66,13 @@ func (current *placement) startMoves() {
 	isAvoided := func(id string) bool { return current.avoidedUntil[id] != 0 }
 	hasSlowCPU := func(node *state.Node) bool { return current.slowness.speeds[node.ID].isSlow }
 	for partition := range current.assignments {
-		if current.mustMove(partition) && current.followers[partition] == "" && current.slowness.headroom.hasHeadroom && !current.isCatchingUp(isAvoided) {
+		if current.mustMove(partition) && current.followers[partition] == "" &&
+			(current.slowness.headroom.hasHeadroom && !current.isCatchingUp(isAvoided) || current.canMoveWhileBehind()) {
 			current.startMove(partition, current.selectTarget(slices.DeleteFunc(current.listIdleTargets(false), hasSlowCPU)))
 		}
 	}
 	current.startMoveToSpareWorker()
-	if current.isCatchingUp(func(string) bool { return false }) {
+	if current.isCatchingUp(func(string) bool { return false }) && !current.canMoveWhileBehind() {
 		return
 	}
 	for partition, id := range current.assignments {

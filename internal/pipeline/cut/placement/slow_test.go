@@ -24,10 +24,14 @@ type slowFault struct {
 	busySeconds, faultBusySeconds int64
 	// isRecovering limits medianDelaySeconds to the time before the fault.
 	isRecovering bool
+	// loadPercent is that of all workers, or else 100, which leaves none to be a delegate.
+	loadPercent int
+	// delaysDecide applies delaySeconds to decide too.
+	delaysDecide bool
 }
 
 func (fault slowFault) applyTo(cluster *fixture, now int64) {
-	record, sample := &cluster.snapshot.Coordinator, platform.CPUSample{ProbeDuration: time.Microsecond, BusyPercent: 100}
+	record, sample := &cluster.snapshot.Coordinator, platform.CPUSample{ProbeDuration: time.Microsecond, BusyPercent: 100, LoadPercent: cmp.Or(fault.loadPercent, 100)}
 	record.ClusterTime, record.FlushCut, cluster.poll.SilentTicks = now, now, map[string]int{fault.pausedID: int(now % 10)}
 	for _, report := range cluster.poll.Reports {
 		report.CPU = sample
@@ -43,7 +47,7 @@ func (fault slowFault) applyTo(cluster *fixture, now int64) {
 	}
 	for partition, delaySeconds := range []int64{delaySeconds, 0, 0} {
 		flushTime := (now - delaySeconds - medianDelaySeconds) / 10 * 10
-		cluster.snapshot.Cursors.Decide[partition].Cut = now - int64(encodeFlag(now%10 < busySeconds))
+		cluster.snapshot.Cursors.Decide[partition].Cut = now - int64(encodeFlag(now%10 < busySeconds)) - delaySeconds*int64(encodeFlag(fault.delaysDecide))
 		cluster.snapshot.Cursors.Store[partition].Watermark = state.Watermark{Cut: flushTime, CoveredTime: flushTime}
 	}
 }
@@ -55,20 +59,24 @@ func TestOnlySlowOrBlockedWorkerLosesLaggingPartition(t *testing.T) {
 		// The times are from the median's first flush during the fault until a is published, and until the move starts.
 		expectedPublishSeconds, expectedMoveSeconds int64
 	}{
-		"more work":            {slowFault{delaySeconds: 30}, never, never},
-		"slow without a lag":   {slowFault{slowdown: 3}, 3, never},
-		"slow":                 {slowFault{slowdown: 2, delaySeconds: 5}, 3, 3},
-		"slow with little lag": {slowFault{slowdown: 3, delaySeconds: 2}, 3, 11},
-		"single pauses":        {slowFault{slowdown: 100, slowSeconds: 3, delaySeconds: 8}, never, never},
-		"blocked":              {slowFault{isBlocked: true, delaySeconds: 30}, 9, 9},
-		"briefly blocked":      {slowFault{isBlocked: true, delaySeconds: 8}, never, never},
-		"paused":               {slowFault{isBlocked: true, delaySeconds: 30, pausedID: "a"}, never, never},
-		"waiting for a pause":  {slowFault{isBlocked: true, delaySeconds: 30, pausedID: "c"}, never, never},
-		"all overloaded":       {slowFault{slowdown: 3, delaySeconds: 8, medianDelaySeconds: 100}, 3, never},
-		"some headroom":        {slowFault{slowdown: 3, delaySeconds: 8, busySeconds: 4, faultBusySeconds: 4}, 3, 3},
-		"no headroom":          {slowFault{slowdown: 3, delaySeconds: 8, busySeconds: 5, faultBusySeconds: 5}, 3, never},
-		"sudden overload":      {slowFault{isBlocked: true, delaySeconds: 30, faultBusySeconds: 10}, never, never},
-		"after an overload":    {slowFault{slowdown: 3, delaySeconds: 8, medianDelaySeconds: 100, isRecovering: true}, 3, 121},
+		"more work":                    {slowFault{delaySeconds: 30}, never, never},
+		"slow without a lag":           {slowFault{slowdown: 3}, 3, never},
+		"slow":                         {slowFault{slowdown: 5, delaySeconds: 5}, 3, 3},
+		"slow with little lag":         {slowFault{slowdown: 5, delaySeconds: 2}, 3, 11},
+		"single pauses":                {slowFault{slowdown: 100, slowSeconds: 3, delaySeconds: 8}, never, never},
+		"blocked":                      {slowFault{isBlocked: true, delaySeconds: 30}, 9, 9},
+		"briefly blocked":              {slowFault{isBlocked: true, delaySeconds: 8}, never, never},
+		"paused":                       {slowFault{isBlocked: true, delaySeconds: 30, pausedID: "a"}, never, never},
+		"waiting for a pause":          {slowFault{isBlocked: true, delaySeconds: 30, pausedID: "c"}, never, never},
+		"all overloaded":               {slowFault{slowdown: 5, delaySeconds: 8, medianDelaySeconds: 100}, 3, never},
+		"some headroom":                {slowFault{slowdown: 5, delaySeconds: 8, busySeconds: 4, faultBusySeconds: 4}, 3, 3},
+		"no headroom":                  {slowFault{slowdown: 5, delaySeconds: 8, busySeconds: 5, faultBusySeconds: 5}, 3, never},
+		"sudden overload":              {slowFault{isBlocked: true, delaySeconds: 30, faultBusySeconds: 10}, never, never},
+		"after an overload":            {slowFault{slowdown: 5, delaySeconds: 8, medianDelaySeconds: 100, isRecovering: true}, 3, 121},
+		"less slow":                    {slowFault{slowdown: 3, delaySeconds: 8}, 3, never},
+		"less slow, and never current": {slowFault{slowdown: 3, delaySeconds: 30}, 3, slowTickCount - 1},
+		"only a delegate lags":         {slowFault{slowdown: 3, delaySeconds: 30, loadPercent: 30}, 3, never},
+		"behind with spare CPU time":   {slowFault{slowdown: 5, delaySeconds: 8, medianDelaySeconds: 100, loadPercent: 30, delaysDecide: true}, 3, 3},
 	} {
 		cluster, publishSeconds, moveSeconds := newFixture("a b c", "a b c"), int64(never), int64(never)
 		record := &cluster.snapshot.Coordinator
@@ -98,7 +106,7 @@ func TestSlowWorkerIsNoTargetForSlowPartition(t *testing.T) {
 	cluster := newFixture("a b c d e", "a b c")
 	cluster.snapshot.Settings.FlushInterval = 10 * time.Second
 	for now := int64(faultTime - 100); now < faultTime+10; now++ {
-		slowFault{slowdown: 3, delaySeconds: 5}.applyTo(cluster, now)
+		slowFault{slowdown: 5, delaySeconds: 5}.applyTo(cluster, now)
 		cluster.poll.Reports["d"].CPU = cluster.poll.Reports["a"].CPU
 		cluster.runTicks(1)
 	}
@@ -154,4 +162,56 @@ func TestSpareWorkerRelievesSlowCPUWhileClusterIsBehind(t *testing.T) {
 	cluster.expectPlacement(t, "below spareMoveScore", spareMoveScore-1, "a b c")
 	cluster.expectPlacement(t, "within slowMoveInterval", int(slowMoveInterval/state.Tick), "a>f b c")
 	cluster.expectPlacement(t, "after slowMoveInterval", 1, "a>f b>g c")
+}
+
+// setSample gives a worker slowdownPercent of the usual probe duration.
+func (fixture *fixture) setSample(id string, slowdownPercent, loadPercent int) {
+	fixture.poll.Reports[id].CPU = platform.CPUSample{ProbeDuration: time.Duration(slowdownPercent), LoadPercent: loadPercent}
+}
+
+func (fixture *fixture) setAllSamples(loadPercent int) {
+	for id := range fixture.poll.Reports {
+		fixture.setSample(id, 100, loadPercent)
+	}
+}
+
+func TestSmallSlowdownCountsOnlyWithHighLoad(t *testing.T) {
+	cluster := newFixture("a b c", "a b c")
+	cluster.setAllSamples(30)
+	for _, phase := range []struct {
+		slowdownPercent, loadPercent int
+		isSlow                       bool
+	}{{100, 90, false}, {150, 40, false}, {150, 50, true}, {150, 20, true}, {110, 20, false}} {
+		cluster.setSample("a", phase.slowdownPercent, phase.loadPercent)
+		cluster.runTicks(maxScore)
+		if actual := cluster.snapshot.Coordinator.SlowWorkers; slices.Contains(actual, "a") != phase.isSlow {
+			t.Errorf("the slow workers are %v in the phase %+v", actual, phase)
+		}
+		if cluster.slowness.speeds["a"].isSlow {
+			t.Errorf("a is a worse target for partitions in the phase %+v", phase)
+		}
+	}
+}
+
+func TestFailoverPrefersLowLoadAndNoSlowWorkerOfEarlierTerm(t *testing.T) {
+	cluster := newFixture("a1 a2 a3 a4", "a1 a2 a3 a4")
+	cluster.setAllSamples(40)
+	cluster.setSample("a1", 300, 10)
+	cluster.setSample("a3", 100, 20)
+	cluster.snapshot.Coordinator.SlowWorkers = []string{"a1"}
+	cluster.killWorkers("a4")
+	cluster.expectPlacement(t, "the first tick", 1, "a1 a2 a3 a3")
+}
+
+func TestBalancingStartsWhileBehindOnlyWithSpareCPU(t *testing.T) {
+	for name, test := range map[string]struct {
+		loadPercent int
+		isLoading   bool
+		expected    string
+	}{"spare": {30, false, "a>c a b"}, "overloaded": {90, false, "a a b"}, "loading": {30, true, "a a b"}} {
+		cluster := newFixture("a b c", "a a b")
+		cluster.setAllSamples(test.loadPercent)
+		cluster.poll.Reports["a"].CurrentPartitions, cluster.poll.Reports["a"].IsLoadingPartition = nil, test.isLoading
+		cluster.expectPlacement(t, name, 10, test.expected)
+	}
 }

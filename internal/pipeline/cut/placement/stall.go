@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,7 +35,9 @@ func (placer *Placer) MarkStalledWorkers(snapshot *state.Snapshot, poll *polling
 	if now-stalls.markedAt > stallMemory {
 		stalls.recentCount = 0
 	}
-	ownerIDs := slices.Compact(slices.Sorted(slices.Values(snapshot.Coordinator.Assignments)))
+	ownerIDs := slices.AppendSeq(slices.Clone(snapshot.Coordinator.Assignments), maps.Values(snapshot.Coordinator.Delegates))
+	slices.Sort(ownerIDs)
+	ownerIDs = slices.Compact(ownerIDs)
 	timeout, previousTicks := state.ProgressTimeout<<stalls.recentCount, stalls.suspectTicks
 	stalls.suspectTicks = map[string]int{}
 	var stalledIDs []string
