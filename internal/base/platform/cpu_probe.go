@@ -21,7 +21,7 @@ const (
 	maxTimerDelay = 5 * time.Millisecond
 	// probeIterationCount takes about 10 µs.
 	probeIterationCount = 5000
-	// CPUSample.LoadPercent covers LoadSampleCount samples, and PausedPercent pauseSampleCount.
+	// LoadSampleCount samples make up CPUSample.LoadPercent, and pauseSampleCount make up PausedPercent.
 	LoadSampleCount, pauseSampleCount = 30, 9
 	// The steal of an idle machine is the delay of its wakeups, so its busy time counts as at least minBusyCores.
 	minBusyCores = 0.5

@@ -100,7 +100,7 @@ func (tracker *flushTracker) addFlush(snapshot *state.Snapshot, cut *state.Cut, 
 				if !isFinished(later, partition) {
 					return ""
 				}
-				return later.Coordinator.Assignments[partition]
+				return later.Coordinator.FindStepWorker(state.Kind(step), partition)
 			})
 		}
 	}

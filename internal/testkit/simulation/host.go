@@ -109,8 +109,8 @@ func (process *Process) SampleCPU() platform.CPUSample {
 			ProbeDuration: time.Duration(float64(probeWork) / cpu.rate), BusyPercent: int(100 * (busyTime - process.sampledBusyTime) / wallTime),
 		}
 		process.sampledAt, process.sampledBusyTime = now, busyTime
-		loads := process.loadPercents[max(len(process.loadPercents)+1-platform.LoadSampleCount, 0):]
-		process.loadPercents = append(loads, process.cpuSample.BusyPercent/cpu.serverCount)
+		process.loadPercents = append(process.loadPercents, process.cpuSample.BusyPercent/cpu.serverCount)
+		process.loadPercents = process.loadPercents[max(len(process.loadPercents)-platform.LoadSampleCount, 0):]
 		for _, loadPercent := range process.loadPercents {
 			process.cpuSample.LoadPercent += loadPercent
 		}
