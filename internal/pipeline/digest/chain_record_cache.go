@@ -2,6 +2,7 @@ package digest
 
 import (
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ type chainKey struct {
 type cachedChain struct {
 	batch     *spanbatch.Batch
 	createdAt time.Duration
+	// end is the start of the stream's next chain, or math.MaxInt64.
+	end int64
 }
 
 // ChainCache holds the parsed spans of chains that this process has written, so that the first pass of reduce need
@@ -38,13 +41,16 @@ func (cache *ChainCache) Add(increment *Increment, uptime time.Duration) {
 	cached, isCached := cache.chains[key]
 	if !isCached {
 		byteCount := 0
-		for _, other := range cache.chains {
-			byteCount += other.batch.MeasureCapacity()
+		for otherKey, other := range cache.chains {
+			if byteCount += other.batch.MeasureCapacity(); otherKey.id == key.id && otherKey.start < key.start {
+				other.end = min(other.end, key.start)
+				cache.chains[otherKey] = other
+			}
 		}
 		if increment.FirstRow > 0 || byteCount >= maxChainCacheBytes {
 			return
 		}
-		if cached.createdAt = uptime; cache.chains == nil {
+		if cached.createdAt, cached.end = uptime, math.MaxInt64; cache.chains == nil {
 			cache.chains = map[chainKey]cachedChain{}
 		}
 	}
@@ -61,9 +67,10 @@ func (cache *ChainCache) findBatch(key chainKey) *spanbatch.Batch {
 	return cache.chains[key].batch
 }
 
-// EvictBefore frees the chains of a stream that begin before position.
-func (cache *ChainCache) EvictBefore(id state.StreamID, position int64) {
-	cache.evictChains(func(key chainKey, _ cachedChain) bool { return key.id == id && key.start < position })
+// EvictEvaluated frees the chains of a stream that end by position. Keeping them for the second pass would take three
+// times the memory (journal/cache-misses.md).
+func (cache *ChainCache) EvictEvaluated(id state.StreamID, position int64) {
+	cache.evictChains(func(key chainKey, cached cachedChain) bool { return key.id == id && cached.end <= position })
 }
 
 // EvictOlderThan frees the chains that had ended by an uptime. Another node may have reduced them.

@@ -217,10 +217,12 @@ func TestChainCacheIsBoundedAndEvicts(t *testing.T) {
 		t.Fatalf("the cache has %d chains, expected the oldest 2 to %d", count, maxChainCacheBytes/maxChainBatchBytes)
 	}
 	count := len(chains)
-	written.cache.EvictBefore(testStreamID, 0)
-	written.cache.EvictBefore(testStreamID+1, int64(len(written.data)))
-	written.cache.EvictOlderThan(maxChainDuration)
-	written.cache.EvictBefore(testStreamID, written.positions[8])
+	written.cache.EvictEvaluated(testStreamID, written.positions[7])
+	written.cache.EvictEvaluated(testStreamID+1, int64(len(written.data)))
+	if written.cache.EvictOlderThan(maxChainDuration); len(chains) != count {
+		t.Errorf("the cache has %d chains before the first was evaluated, expected %d", len(chains), count)
+	}
+	written.cache.EvictEvaluated(testStreamID, written.positions[8])
 	if len(chains) != count-1 {
 		t.Errorf("the cache has %d chains after the first was evaluated, expected %d", len(chains), count-1)
 	}

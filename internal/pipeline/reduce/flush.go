@@ -53,7 +53,7 @@ type batchBuffers struct {
 
 	// scannedSpans describes the worker's chunk in the second pass.
 	scannedSpans []scannedSpan
-	// chainStarts holds the chains of the records that the worker has read in the current pass.
+	// chainStarts holds the chains of the records that the worker has read in the flush's second pass.
 	chainStarts []int64
 
 	keepEvaluator *tracepolicy.Evaluator
@@ -224,7 +224,6 @@ func (flush *flush) decodeRecord(current pass, position int64, payload []byte) e
 	platform.YieldOnlyProcessor()
 	flush.Progress.count.Add(1)
 	flush.payloadBytes += len(payload)
-	flush.noteChain(position, payload)
 	return current.readRecord(flush, position, payload, current.verdicts)
 }
 

@@ -258,7 +258,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if record.EvaluatedPosition, err = current.runPass(evaluation); err != nil {
 		return nil, err
 	}
-	current.evictEvaluatedChains(record.EvaluatedPosition)
+	reducer.chains.EvictEvaluated(record.ID, record.EvaluatedPosition)
 	release.positions.End = min(release.positions.End, record.EvaluatedPosition)
 	record.ReducedPosition, err = current.runPass(release)
 	record.RetainedBytes = current.computeRetainedBytes(record.ReducedPosition)

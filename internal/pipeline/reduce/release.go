@@ -54,6 +54,7 @@ func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts []dec
 		}
 		return keptIndexes, nil
 	}
+	flush.noteChain(position, payload)
 	return flush.streamReader.ReadSpans(flush.previous.ID, position, payload, flush.spans, selectSpans)
 }
 
