@@ -155,6 +155,7 @@ func (worker *worker) reportObjects(report *state.Report) {
 
 func (worker *worker) fillReport(report *state.Report) {
 	latest := worker.latest.Load()
+	report.CutAge = worker.coordinator.GetCutAge()
 	report.CanRunTasks = worker.findRecentSnapshot() != nil && !worker.node.isStopping.Load()
 	if worker.node.collector == nil {
 		report.CanReduce = report.CanRunTasks

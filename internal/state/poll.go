@@ -143,9 +143,17 @@ type Report struct {
 	RequestDelays RequestDelays `json:"request_delays,omitzero"`
 	// TeamUsage is the result of usage.Meter.BuildReport, until the coordinator has read it.
 	TeamUsage []byte `json:"team_usage,omitempty"`
+	// CutAge is zero unless a worker has run for long without seeing a new cut.
+	CutAge CutAge `json:"cut_age,omitzero"`
 	// BrokenLinks holds the call targets that do not answer this node's heartbeats.
 	BrokenLinks []string `json:"broken_links,omitempty"`
 	Problems    []string `json:"problems,omitempty"`
+}
+
+// CutAge says that Cut was committed at least Age before a report, by the node's monotonic clock.
+type CutAge struct {
+	Cut int64         `json:"cut"`
+	Age time.Duration `json:"age"`
 }
 
 // WindowRefusal says that a collector last refused a span of Window at the time Age before its report.

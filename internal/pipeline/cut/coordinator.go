@@ -49,6 +49,7 @@ type Coordinator struct {
 	// reports holds the latest answer of each node while this worker is the coordinator.
 	reports    atomic.Pointer[map[string]*state.Report]
 	teamLedger atomic.Pointer[usage.Ledger]
+	cutAge     cutAgeTracker
 
 	election     election
 	term         *term // Nil while another worker is the coordinator.
@@ -84,6 +85,7 @@ func omitStreams(reports map[string]*state.Report) map[string]*state.Report {
 // observed is the worker's newest snapshot, read at the uptime observedAt.
 func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt time.Duration) error {
 	environment, election := coordinator.environment, &coordinator.election
+	coordinator.cutAge.observeCut(observed.Coordinator.Latest.Cut, environment.Scheduler.Uptime())
 	if coordinator.term == nil {
 		if !election.shouldTakeOver(observed, observedAt, environment.Scheduler.Uptime()) {
 			return nil

@@ -162,6 +162,7 @@ func (poller *Poller) CollectAnswers(round *Round) *Result {
 	}
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
+	poller.addReportedUptime(snapshot)
 	now := scheduler.Uptime()
 	result := &Result{
 		Leader: poller.environment.Self.Process, WallTime: scheduler.Now().Unix(),
@@ -180,6 +181,17 @@ func (poller *Poller) CollectAnswers(round *Round) *Result {
 	poller.addSilentStreams(result, snapshot)
 	poller.previous, poller.unlistedAnswer = result, poller.buildStreamAnswer(round, state.StreamReport{ConfirmedFloor: snapshot.Coordinator.Floor})
 	return result
+}
+
+// addReportedUptime counts the time for which another worker has waited for the cut after the snapshot's. Coordinator
+// uptime still runs no faster than real time. It needs the mutex.
+func (poller *Poller) addReportedUptime(snapshot *state.Snapshot) {
+	latest := &snapshot.Coordinator.Latest
+	for _, node := range poller.nodes {
+		if received := node.latest; received.Report != nil && received.CutAge.Age > 0 && received.CutAge.Cut == latest.Cut {
+			poller.uptimeOffset = max(poller.uptimeOffset, latest.Uptime+received.CutAge.Age-received.receivedAt)
+		}
+	}
 }
 
 func (poller *Poller) buildStreamAnswer(round *Round, report state.StreamReport) StreamAnswer {
