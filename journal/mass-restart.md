@@ -39,4 +39,7 @@ CI runs one seed, which passed or failed from one commit to the next. A timeline
 Workers derive the digests of closed streams, and reducers read the parts over the network. That takes about 2 minutes, with the workers 25 to 90% busy.
 Reading from the restarted replicas' disks would avoid both, but must first verify that those disks are not old. It was not tried.
 
+In one later timeline, results were current 225 s after an outage of 101 s. Closing the streams took the first 60 s, in which about twice the bytes of two copies of the backlog were written. Reduce took the rest. The reads of streams and objects had about four times its bytes.
+Some finalized streams also became overdue meanwhile, and were copied. Removing the surplus writes could gain about 30 s, so it was not tried.
+
 **Wrong guess:** that the workers were the bottleneck. In the slowest seeds they were idle.

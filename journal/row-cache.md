@@ -74,7 +74,7 @@ Every query of these runs read etcd's revision, and the engine checks its contex
 ## Usage
 
 The plan was to record counts in merge. But nobody knows the groups of an unsealed window without merging it, and counts in the results would change a format that exports, backups and salvage read.
-So each worker counts its own partition, in parallel, and caches the counts by the window's objects. The earlier cache was keyed by the window's end, and missed late spans.
+So each worker counts its own partition, in parallel, and caches the counts by the window's objects. The earlier cache was keyed by the window's end, and missed late spans. Large rules [now have counts in the catalog](coordination-cost.md#usage).
 
 ## Many partitions
 

@@ -27,6 +27,8 @@ type resultScan struct {
 	// windowEnds holds the end of every selected rule window.
 	windowEnds timeRange
 	visit      rowVisitor
+	// visitCounted, unless nil, replaces visit for the rows of each results object whose entry has a GroupCount.
+	visitCounted func(*state.Object)
 	// cache may be nil. groupsKey identifies groups in it.
 	cache     *windowCache
 	groupsKey string
@@ -107,7 +109,9 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 		return scan.visit(key, value)
 	}
 	for _, stored := range objects {
-		if err := scan.readResultsObject(ctx, stored, visitRetained); err != nil {
+		if scan.visitCounted != nil && stored.GroupCount > 0 && stored.MaxTime > lastExpiredEnd {
+			scan.visitCounted(stored)
+		} else if err := scan.readResultsObject(ctx, stored, visitRetained); err != nil {
 			return err
 		}
 	}

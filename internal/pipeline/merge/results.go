@@ -34,6 +34,9 @@ func (key ResultKey) AppendEncoded(buffer []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(aggregate.AppendKeyPrefix(buffer, key.Version), uint64(key.WindowEnd)), key.GroupKey...)
 }
 
+// MeasureRow returns the bytes that the usage of a rule counts for the row with this key and value.
+func (key ResultKey) MeasureRow(value []byte) int64 { return int64(len(key.GroupKey) + len(value)) }
+
 // DecodeResultKey parses a key. GroupKey aliases encoded.
 func DecodeResultKey(encoded []byte) ResultKey {
 	version, remainder := aggregate.SplitKey(encoded)
