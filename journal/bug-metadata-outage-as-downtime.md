@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator that outlasts such an outage counts it as uptime. A successor counted only the wait since its last gap in the reads. The outage then looked like downtime, which is a clock step that only requests can confirm.
 Without requests, windows closed at the usual rate, but late by the outage, and the oldest unsealed one waited for its hold as usual. The simulator gives 235 to 238 s in that state.
-That the real run had no later requests is inferred from this match: its logs were not available.
+[An earlier change](bug-sealing-late-after-outage.md) found that cause, and only made `waiting_for` name it.
 
 **Fix.** A worker reports for how long it has run without seeing a new cut, from 20 s on. A new coordinator counts the longest such time as uptime. It is monotonic and begins after the cut's commit, so uptime still runs no faster than real time.
 

@@ -92,7 +92,8 @@ func (group recordGroup) mergeChanges(changes recordGroup, compareKeys func(left
 			merged, decoder.added = append(merged, change), append(decoder.added, change)
 		}
 	}
-	decoder.group = append(merged, group...)
+	merged = append(merged, group...)
+	decoder.group = merged
 	return decoder
 }
 

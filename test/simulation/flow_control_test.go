@@ -110,13 +110,13 @@ func TestWindowOpensAfterMetadataOutage(t *testing.T) {
 	})
 }
 
-// The new coordinator cannot tell the outage from a jump of the clocks. See journal/bug-sealing-late-after-outage.md.
+// No worker outlasts the outage, so none can tell it from a jump of the clocks. See journal/bug-sealing-late-after-outage.md.
 func TestSealingAfterOutageWaitsOnlyForRequests(t *testing.T) {
 	runScenario(t, func(cluster *cluster) {
-		isLeader := func(target *machine) bool { return target.id == cluster.readSnapshot().Coordinator.Leader.ID }
-		leader := cluster.machines[slices.IndexFunc(cluster.machines, isLeader)]
 		incrementDuring(&cluster.meta.OutageCount, func() {
-			cluster.restartNode(leader)
+			for _, worker := range cluster.listMachines(state.RoleWorker) {
+				cluster.restartNode(worker)
+			}
 			cluster.sleep(200 * time.Second)
 		})
 		cluster.sleep(3 * time.Minute)

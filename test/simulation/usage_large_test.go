@@ -36,9 +36,9 @@ func runUsageOfLargeRules(cluster *cluster) {
 	actual := measureAfter((*state.Snapshot).FindFinalizedBoundary)
 	results, err := state.ReadRecords[state.Object](cluster.meta, state.CollectionResults.Range())
 	hasCounts := slices.ContainsFunc(results, func(stored *state.Object) bool { return stored.GroupCount > 0 })
-	if err != nil || !hasCounts || len(actual) != 4 || fmt.Sprint(actual) != fmt.Sprint(expected) {
+	if cluster.failures = append(cluster.failures, err); !hasCounts || len(actual) != 4 || fmt.Sprint(actual) != fmt.Sprint(expected) {
 		cluster.failures = append(cluster.failures,
-			fmt.Errorf("hasCounts=%t error=%v usage=%+v, expected counts and these 4 rules: %+v", hasCounts, err, actual, expected))
+			fmt.Errorf("hasCounts=%t usage=%+v, expected counts and these 4 rules: %+v", hasCounts, actual, expected))
 	}
 }
 

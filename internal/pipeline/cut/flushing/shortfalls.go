@@ -82,9 +82,9 @@ func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortf
 	return shortfall, true
 }
 
-// inflatesRate reports whether next's cut adds enough spans from earlier times to distort a comparison with
+// inflatesRate reports whether the poll adds enough spans from earlier times to distort a comparison with
 // baselineRate: those of late streams that have returned, or of uptime that a change of coordinator has lost.
-func inflatesRate(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, baselineRate float64) bool {
+func inflatesRate(snapshot *state.Snapshot, poll *polling.Result, baselineRate float64) bool {
 	var spanCount int64
 	for id := range snapshot.Coordinator.LateStreams {
 		spanCount += poll.CountAddedSpans(id)
@@ -109,7 +109,7 @@ func updateShortfalls(next *state.Coordinator, snapshot *state.Snapshot, poll *p
 	for index := range shortfalls {
 		if shortfall := &shortfalls[index]; shortfall.BaselineRate > 0 {
 			shortfall.End = max(shortfall.End, entry.End)
-			if inflatesRate(next, snapshot, poll, shortfall.BaselineRate) {
+			if inflatesRate(snapshot, poll, shortfall.BaselineRate) {
 				shortfall.MeasuredFrom = next.Latest.Uptime
 			} else if hasRateRecovered(next, snapshot, *shortfall) {
 				shortfall.BaselineRate = 0
