@@ -115,8 +115,8 @@ func (service *Service) commitPart(record *restoreRecord, part *objectPart, prev
 
 // convertObject removes from data and contents what is valid only in the cluster that wrote them.
 func convertObject(collection state.Collection, contents *state.Contents, data []byte, record *restoreRecord) ([]byte, error) {
-	contents.SplitCount = 0                         // Each part gets its own.
-	contents.GroupCount, contents.GroupBytes = 0, 0 // A part has only some rows.
+	contents.SplitCount = 0           // Each part gets its own.
+	contents.Rows = state.RowCounts{} // A part has only some rows.
 	contents.PrecedingCut, contents.ForwardSequence, contents.IndexedSince, contents.Log = 0, 0, 0, state.LogLayout{}
 	switch {
 	case collection == state.CollectionArchive:

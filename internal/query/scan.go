@@ -27,7 +27,7 @@ type resultScan struct {
 	// windowEnds holds the end of every selected rule window.
 	windowEnds timeRange
 	visit      rowVisitor
-	// visitCounted, unless nil, replaces visit for the rows of each results object whose entry has a GroupCount.
+	// visitCounted, unless nil, replaces visit for the rows of each results object whose entry counts them.
 	visitCounted func(*state.Object)
 	// cache may be nil. groupsKey identifies groups in it.
 	cache     *windowCache
@@ -109,7 +109,7 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 		return scan.visit(key, value)
 	}
 	for _, stored := range objects {
-		if scan.visitCounted != nil && stored.GroupCount > 0 && stored.MaxTime > lastExpiredEnd {
+		if scan.visitCounted != nil && stored.Rows.GroupCount > 0 && stored.MaxTime > lastExpiredEnd {
 			scan.visitCounted(stored)
 		} else if err := scan.readResultsObject(ctx, stored, visitRetained); err != nil {
 			return err

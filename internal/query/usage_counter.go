@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/boundedcache"
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
@@ -88,7 +87,7 @@ func (counter *usageCounter) measureWindows(ctx context.Context, snapshot *state
 	return measured, err
 }
 
-// measureWindow scans all rows of the window, which reads fewer pages than one lookup per rule.
+// measureWindow scans the rows of the window that merge has not counted. That reads fewer pages than one lookup per rule.
 func (counter *usageCounter) measureWindow(ctx context.Context, scan *resultScan, partition int) (_ windowSizes, err error) {
 	windowEnd := scan.windowEnds.start
 	cpulimit.Exclude(ctx, func() {
@@ -105,14 +104,19 @@ func (counter *usageCounter) measureWindow(ctx context.Context, scan *resultScan
 		return sizes, nil
 	}
 	sizes := windowSizes{}
+	addRows := func(version rules.Version, added state.RowCounts) {
+		size := sizes[version]
+		size.GroupCount, size.Bytes, size.SpanCount = size.GroupCount+added.GroupCount, size.Bytes+added.Bytes, size.SpanCount+added.SpanCount
+		sizes[version] = size
+	}
+	scan.visitCounted = func(stored *state.Object) { addRows(stored.RuleVersion, stored.Rows) }
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		if key.WindowEnd != windowEnd || scan.versions[key.Version] == nil { // A window's audit has no rule.
 			return nil
 		}
-		spanCount, err := aggregate.DecodeSpanCount(value)
-		size := sizes[key.Version]
-		size.GroupCount, size.Bytes, size.SpanCount = size.GroupCount+1, size.Bytes+int64(len(key.GroupKey)+len(value)), size.SpanCount+spanCount
-		sizes[key.Version] = size
+		var counts state.RowCounts
+		err := merge.CountRow(&counts, key, value)
+		addRows(key.Version, counts)
 		return err
 	}
 	if err := scan.readPartition(ctx, partition); err != nil {

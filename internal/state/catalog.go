@@ -113,10 +113,8 @@ type Contents struct {
 	Shard ShardPosition `json:"shard,omitzero"`
 	// RuleVersion, unless 0, is that of the one large window whose rows this results object holds.
 	RuleVersion rules.Version `json:"rule_version,omitempty"`
-	// GroupCount, unless 0, is the number of rows of this object with a RuleVersion, and GroupBytes the size of their
-	// group keys and values.
-	GroupCount int64 `json:"groups,omitempty"`
-	GroupBytes int64 `json:"group_bytes,omitempty"`
+	// Rows, unless zero, counts all rows of this object with a RuleVersion.
+	Rows RowCounts `json:"rows,omitzero"`
 	// RowDigest is the sortedtable.Writer.RowDigest of this results object, or 0 if it has rows that release 0.3.0
 	// or an earlier one sealed.
 	RowDigest uint32 `json:"row_digest,omitempty"`

@@ -27,7 +27,7 @@ func runUsageOfLargeRules(cluster *cluster) {
 			}
 			return nil
 		})
-		usage, err := query.NewUsageMeter(cluster.getQueryService()).GetUsage(context.Background(), api.StateSealed)
+		usage, err := query.NewUsageMeter(cluster.getQueryService()).GetUsage(context.Background(), api.StateSealed, time.Hour)
 		cluster.failures = append(cluster.failures, err)
 		return slices.DeleteFunc(usage.Rules, func(rule api.RuleUsage) bool { return rule.Team != "growth" })
 	}
@@ -35,7 +35,7 @@ func runUsageOfLargeRules(cluster *cluster) {
 	cluster.setSlowStep("")
 	actual := measureAfter((*state.Snapshot).FindFinalizedBoundary)
 	results, err := state.ReadRecords[state.Object](cluster.meta, state.CollectionResults.Range())
-	hasCounts := slices.ContainsFunc(results, func(stored *state.Object) bool { return stored.GroupCount > 0 })
+	hasCounts := slices.ContainsFunc(results, func(stored *state.Object) bool { return stored.Rows.GroupCount > 0 })
 	if cluster.failures = append(cluster.failures, err); !hasCounts || len(actual) != 4 || fmt.Sprint(actual) != fmt.Sprint(expected) {
 		cluster.failures = append(cluster.failures,
 			fmt.Errorf("hasCounts=%t usage=%+v, expected counts and these 4 rules: %+v", hasCounts, actual, expected))

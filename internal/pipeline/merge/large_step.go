@@ -169,7 +169,7 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 	}
 	if !merge.IsFinal {
 		rows := aggregate.MergeRows(step.reader.scanRuns(step.runs, merge.Inputs, resumeKey))
-		lastKey, err := step.writeObjects(rows, newShardWriter(), func(_, _ []byte) {}, addOutputShard)
+		lastKey, err := step.writeObjects(rows, newShardWriter(), func(_, _ []byte) error { return nil }, addOutputShard)
 		return lastKey == nil, err
 	}
 	contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
@@ -181,15 +181,12 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 	}
 	results := OmitLongLabels(finalized, step.snapshot, window.Partition, window.End)
 	resultsWriter := NewResultsWriter()
-	countRow := func(key, value []byte) {
-		contents.GroupCount++
-		contents.GroupBytes += DecodeResultKey(key).MeasureRow(value)
-	}
+	countRow := func(key, value []byte) error { return CountRow(&contents.Rows, DecodeResultKey(key), value) }
 	lastKey, err := step.writeObjects(results, resultsWriter, countRow, func(data []byte) error {
 		contents.RowDigest = resultsWriter.RowDigest()
 		contents.Shard.Index++
 		_, err := step.AddObject(state.CollectionResults.SelectPartition(window.Partition), data, contents)
-		contents.GroupCount, contents.GroupBytes = 0, 0
+		contents.Rows = state.RowCounts{}
 		return err
 	})
 	if err != nil || lastKey == nil {
@@ -204,14 +201,16 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 
 // writeObjects writes up to StepShardCount objects. It returns their last key if rows remain, and otherwise nil.
 func (step *largeStep) writeObjects(
-	rows sortedtable.Iterator, writer *sortedtable.Writer, visitRow func(key, value []byte), addObject func(data []byte) error,
+	rows sortedtable.Iterator, writer *sortedtable.Writer, visitRow func(key, value []byte) error, addObject func(data []byte) error,
 ) (lastKey []byte, err error) {
 	hasRow := rows.Next()
 	for objectCount := 0; hasRow && objectCount < step.options.StepShardCount; objectCount++ {
 		for ; hasRow && writer.Size() < step.options.ShardBytes; hasRow = rows.Next() {
 			key, value := rows.Key(), rows.Value()
 			writer.Add(key, value)
-			visitRow(key, value)
+			if err := visitRow(key, value); err != nil {
+				return nil, err
+			}
 			lastKey = append(lastKey[:0], key...)
 		}
 		if err := addObject(writer.Finish()); err != nil {

@@ -34,8 +34,12 @@ func (key ResultKey) AppendEncoded(buffer []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(aggregate.AppendKeyPrefix(buffer, key.Version), uint64(key.WindowEnd)), key.GroupKey...)
 }
 
-// MeasureRow returns the bytes that the usage of a rule counts for the row with this key and value.
-func (key ResultKey) MeasureRow(value []byte) int64 { return int64(len(key.GroupKey) + len(value)) }
+// CountRow adds a row of a rule to counts.
+func CountRow(counts *state.RowCounts, key ResultKey, value []byte) error {
+	spanCount, err := aggregate.DecodeSpanCount(value)
+	counts.GroupCount, counts.Bytes, counts.SpanCount = counts.GroupCount+1, counts.Bytes+int64(len(key.GroupKey)+len(value)), counts.SpanCount+spanCount
+	return err
+}
 
 // DecodeResultKey parses a key. GroupKey aliases encoded.
 func DecodeResultKey(encoded []byte) ResultKey {
