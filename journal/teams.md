@@ -52,7 +52,9 @@ In `team_rules_test.go`, 6,000 spans per minute meet a budget of 500. Only the r
 | A trace bound | 8 | 4,900 | 5,050 |
 | A new rule name every 20 s | 6 | 3,900 | 6,385 |
 
-A narrow rule of the same team kept all its 240 spans in the first three cases. In the last, each new rule starts with a cost of 1, and the team ends in debt.
+On a local cluster of real processes at 5,000 spans/s, `keep: '{}'` with the default budget stored 37,500 spans in its first 30 s, and then about 1,300 per minute while it repaid them.
+
+In the simulation, a narrow rule of the same team kept all its 240 spans in the first three cases. In the last, each new rule starts with a cost of 1, and the team ends in debt.
 
 Overflowing recording rules cannot be thinned, because their results must be exact. A span counts only for the first rule that it overflows, so suspending the largest would take a round for each of many rules.
 The third round therefore suspends all. A suspended rule finishes its window, which can last a day, so it is abandoned after 10 minutes. That discards results by default, with a warning in each query; the alternative was a day of all spans.
