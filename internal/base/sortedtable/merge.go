@@ -3,7 +3,6 @@ package sortedtable
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 )
@@ -114,8 +113,8 @@ func (merge *mergeIterator) buildTree() {
 		winner, loser := winners[2*node], winners[2*node+1]
 		if loser.code == winner.code {
 			winner, loser = merge.compareKeys(winner, loser)
-		} else {
-			winner, loser = compareCodes(winner, loser)
+		} else if loser.code < winner.code {
+			winner, loser = loser, winner
 		}
 		winners[node], merge.losers[node] = winner, loser
 	}
@@ -133,8 +132,8 @@ func (merge *mergeIterator) replaceWinner() {
 		loser := losers[node]
 		if loser.code == winner.code {
 			winner, loser = merge.compareKeys(winner, loser)
-		} else {
-			winner, loser = compareCodes(winner, loser)
+		} else if loser.code < winner.code {
+			winner, loser = loser, winner
 		}
 		losers[node] = loser
 	}
@@ -150,13 +149,6 @@ func (merge *mergeIterator) advanceInput(index int) treeEntry {
 	}
 	input.key = input.iterator.Key()
 	return treeEntry{code: computeKeyCode(input.key, codec.MeasureSharedPrefix(input.key, merge.previousKey)), inputIndex: index}
-}
-
-// compareCodes orders two entries with different codes. It has no branch, because the order is unpredictable.
-func compareCodes(left, right treeEntry) (winner, loser treeEntry) {
-	_, isSwapped := bits.Sub64(uint64(right.code), uint64(left.code), 0)
-	codeMask, indexMask := (left.code^right.code)&-keyCode(isSwapped), (left.inputIndex^right.inputIndex)&-int(isSwapped)
-	return treeEntry{left.code ^ codeMask, left.inputIndex ^ indexMask}, treeEntry{right.code ^ codeMask, right.inputIndex ^ indexMask}
 }
 
 // compareKeys orders two entries with equal codes by (key, input index). It makes winner the base of loser.
