@@ -107,7 +107,7 @@ func (worker *worker) startLargeRuleTasks() {
 	node, options := worker.node, worker.node.limits.LargeRules
 	options.MemoryBytes = node.limits.MemoryBytes
 	merger := merge.NewLargeMerger(node.environment, node.objects, options, func(partition int) *state.Snapshot {
-		if snapshot := worker.latest.Load().Snapshot; worker.isAssigned(snapshot, partition) && !node.isStopping.Load() {
+		if snapshot := worker.latest.Load().Snapshot; worker.runsStep(snapshot, state.KindMerge, partition) && !node.isStopping.Load() {
 			return snapshot
 		}
 		return nil

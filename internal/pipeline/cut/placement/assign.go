@@ -23,8 +23,6 @@ const (
 	avoidanceDuration = 10 * time.Minute
 	// A worker that answers no poll for pauseTickCount ticks is paused.
 	pauseTickCount = 2
-	// Measured loads rank targets in steps of loadRankPercent.
-	loadRankPercent = 5
 )
 
 // Placer is what one term of a coordinator remembers of its moves. Its times are coordinator uptimes.
@@ -144,7 +142,7 @@ func encodeFlag(isSet bool) int {
 
 // selectTarget returns the best of workers that has no partition, or memory for another. It returns "" if none has.
 // The best answers polls, is not avoided, has the lowest computeTargetLoad, has had no slow CPU recently, is not the
-// coordinator, is in the zone with the fewest partitions, and has the lowest measured load, in that order.
+// coordinator, is in the zone with the fewest partitions, and is within minLoadedSlowdown, in that order.
 func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 	zoneCounts := map[string]int{}
 	for partition := range current.assignments {
@@ -157,7 +155,7 @@ func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 		partitionCount, isSilent := current.countPartitions(node.ID), current.poll.SilentTicks[node.ID] >= pauseTickCount
 		rank := []int{
 			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), current.computeTargetLoad(node.ID), encodeFlag(current.slowness.wasRecentlySlow(node.ID)),
-			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone], current.poll.LastReports[node.ID].CPU.LoadPercent / loadRankPercent,
+			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone], encodeFlag(current.slowness.hasSlowdown(current.poll.LastReports[node.ID], minLoadedSlowdown)),
 		}
 		if (partitionCount == 0 || current.hasMemory(node.ID)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {
 			bestID, bestRank = node.ID, rank

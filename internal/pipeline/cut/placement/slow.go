@@ -15,7 +15,7 @@ const (
 	// gives less than 2, because the probe misses the start of each pause.
 	minSlowdown = 1.7
 	// From minLoadedSlowdown, a worker sheds work once its load is minLoadedPercent, and minLoadRatio times the median's.
-	// It remains an ordinary target for partitions.
+	// It is the last of equal targets for a partition.
 	minLoadedSlowdown, minLoadRatio, minLoadedPercent = 1.25, 1.4, 40
 	// Each such answer adds 1 to the worker's score, and each other subtracts 1. One pause shows in at most 3 answers.
 	// The CPU is slow from slowScore until the score is 0.

@@ -188,19 +188,18 @@ func TestSmallSlowdownCountsOnlyWithHighLoad(t *testing.T) {
 			t.Errorf("the slow workers are %v in the phase %+v", actual, phase)
 		}
 		if cluster.slowness.speeds["a"].isSlow {
-			t.Errorf("a is a worse target for partitions in the phase %+v", phase)
+			t.Errorf("a's partitions count twice in the phase %+v", phase)
 		}
 	}
 }
 
-func TestFailoverPrefersLowLoadAndNoSlowWorkerOfEarlierTerm(t *testing.T) {
-	cluster := newFixture("a1 a2 a3 a4", "a1 a2 a3 a4")
+func TestFailoverPrefersFastCPUAndNoSlowWorkerOfEarlierTerm(t *testing.T) {
+	cluster := newFixture("a1 a2 a3 a4 a5", "a1 a2 a3 a4 a5")
 	cluster.setAllSamples(40)
-	cluster.setSample("a1", 300, 10)
-	cluster.setSample("a3", 100, 20)
+	cluster.setSample("a2", 130, 20)
 	cluster.snapshot.Coordinator.SlowWorkers = []string{"a1"}
 	cluster.killWorkers("a4")
-	cluster.expectPlacement(t, "the first tick", 1, "a1 a2 a3 a3")
+	cluster.expectPlacement(t, "the first tick", 1, "a1 a2 a3 a3 a5")
 }
 
 func TestBalancingStartsWhileBehindOnlyWithSpareCPU(t *testing.T) {
