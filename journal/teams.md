@@ -2,10 +2,11 @@
 
 | Target | Result |
 |---|---|
-| Evaluation costs at most 3% more with 250 teams | Met. Evaluating and folding 1,400 rules, 1,046 of them of listed teams, took 749 ns per span against 744 (`BenchmarkTeams`, the fastest of 8 runs on a busy machine; the medians differ by 2%) |
+| Evaluation costs at most 3% more with 250 teams | Met. Evaluating and folding 1,400 rules, 1,046 of them of listed teams, took 749 ns per span against 748 (`BenchmarkTeams`, medians of 8 concurrent runs on a busy machine; in an earlier series they differed by 2%) |
+| Evaluation costs nothing without teams | Met: 744 ns against 755 before the change (`BenchmarkFlush`, in the same series) |
 | A change of teams restarts only the series that it can affect | Met if the selectors differ in the value or prefix of one attribute |
 | No team's token multiplies the storage | Met for keep and sample rules. Recording rules are stopped after one to two minutes. The gaps are below |
-| Cost and convergence with 600 collectors | Not measured |
+| Cost and convergence of the budgets with 600 collectors, and the cost of teams for rules across spans | Not measured |
 
 **The problem.** A `rules:TEAM` token could read every span through a rule's labels, and its `keep: '{}'` stored all spans under default settings.
 
