@@ -25,6 +25,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Windows that may lack over 1% of their spans](withheld-windows.md)
 - [PromQL steps that depend on a withheld window](withheld-steps.md)
 - [Loading and following a partition of decide](decide-load.md)
+- [Searching the archive on its holders](archive-search.md)
 - [Verdicts that wait, and decide's share of a flush](decide-verdicts.md)
 - [From a cut to its results](flush-delay.md)
 - [One slow holder](slow-holders.md)

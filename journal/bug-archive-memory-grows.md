@@ -1,11 +1,12 @@
-# Decide's memory grows with the trace retention (open)
+# Decide's memory grows with the trace retention
 
 - **Found by** a review of the protocol (a model). Its estimate for 14 days at 2M spans/s is 27 GB over all workers, and a pause of 10 to 25 s when a partition loads.
 - **Cause:** `refreshArchive` keeps the Bloom filter and page index of every archive object in memory, about 2 bytes per kept trace. Placement does not count them.
 - **Failed attempt:** Lookups without the filters, which cost one read per object, as filters on disk would. In one run of `BenchmarkNewTraceAt14Days` on a loaded machine, a new trace took
   42 reads instead of 0.04, and a span 31.6 µs of CPU time instead of 0.23. At 2M spans/s that is 63 cores and 3.5M reads/s, with every page cached.
   Omitting old filters would fold late spans of a kept trace.
-- **Test:** `TestArchiveMemoryIsIndependentOfTraceCount`, expected to fail. It measures an open archive object, not a running worker.
+- **Fix:** The holders [search the filters in their files](archive-search.md), which is the last option below.
+- **Test:** `TestOutlineNeitherRetainsNorReadsTheWholeFilter`.
 
 ## Measured at full size
 
@@ -21,5 +22,4 @@ Each of the partition's 3,500 new traces per second needs one random probe of al
 | 6, 4 or 2 of a filter block's 8 words in memory | 0.07, 0.37 or 2.2 reads per trace, against 0.012 (one run) | Halving the memory needs 1,300 reads per second, mostly remote after a failover |
 | The holders scan the filters for each batch of traces | 0.7 s per scan, of which 0.13 are CPU time | Too slow before each commit. Once per hold it needs no memory, network or load at a failover, but the log and the release would have to track unchecked traces |
 
-At assumed prices of $3.50 per GB and $0.005 per IOPS, each for a month, the memory costs $7 and the 3,500 reads per second $17.50. So the filters stay in memory, which is the cheaper choice up to about 35 days.
-Beyond that, the last option is the most promising.
+At assumed prices of $3.50 per GB and $0.005 per IOPS, each for a month, the memory costs $7 and the 3,500 reads per second $17.50. So the filters stayed in memory at first. That comparison omitted what a move costs.

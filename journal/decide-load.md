@@ -56,4 +56,4 @@ The first design let the new owner decide at once. A last commit of the former o
 
 ## Not done
 
-The log still grows while a missing stream keeps windows open, up to the refusal for memory. Flow control bounds it when store or merge stalls. A load opens all Bloom filters of the archive before serving, six at a time; with 14 days of retention that was not measured.
+The log still grows while a missing stream keeps windows open, up to the refusal for memory. Flow control bounds it when store or merge stalls. A load opened all Bloom filters of the archive before serving, until [their holders searched them](archive-search.md).
