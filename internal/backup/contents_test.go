@@ -18,7 +18,7 @@ func TestRestoreHandlesEveryCatalogField(t *testing.T) {
 		"HasOnlyKeptTraces": true, "HasOnlySingleSpans": true, "SealTime": true, "MaxSealDelaySeconds": true,
 		"SpanCount": true, "Fingerprints": true, "HasSecondFingerprints": true, "Shard": true, "RuleVersion": true,
 		"RowDigest": true, "PrecedingCut": false, "ForwardSequence": false, "Log": false, "IndexedSince": false,
-		"SplitCount": false,
+		"SplitCount": false, "Rows": false,
 	}
 	var saved state.Contents
 	fillValue(reflect.ValueOf(&saved).Elem())
