@@ -128,6 +128,10 @@ func CheckCluster(ctx context.Context, options *CheckOptions, progress *log.Logg
 	timing := harness.Options{
 		Window: time.Duration(status.WindowSeconds) * time.Second, Lateness: time.Duration(status.LatenessSeconds) * time.Second, Progress: progress,
 	}
+	intervalSeconds := int64(ledgers[0].Config.ComputeLongInterval(timing.Window) / time.Second)
+	if options.Since%intervalSeconds != 0 || options.Until%intervalSeconds != 0 {
+		return nil, fmt.Errorf("--since=%d and --until=%d must be multiples of the rules' longest interval of %d s", options.Since, options.Until, intervalSeconds)
+	}
 	largeOptions := options.makeLargeOptions(ledgers[0].Config.Seed)
 	largeOptions.Since = max(largeOptions.Since, options.Since)
 	if options.Until != 0 {
@@ -135,7 +139,6 @@ func CheckCluster(ctx context.Context, options *CheckOptions, progress *log.Logg
 			return nil, fmt.Errorf("sealed_before is %d, expected at least --until=%d", status.SealedBefore, options.Until)
 		}
 	} else if options.SealedOnly {
-		intervalSeconds := int64(ledgers[0].Config.ComputeLongInterval(timing.Window) / time.Second)
 		if largeOptions.Until = status.SealedBefore - status.SealedBefore%intervalSeconds; largeOptions.Until <= fleets[0].Start().Unix() {
 			return nil, fmt.Errorf("sealed_before is %d, expected a sealed window of every rule after the start of the traffic", status.SealedBefore)
 		}
