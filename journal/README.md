@@ -32,6 +32,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Combiners](combiners.md)
 - [Relaying digests and verdicts](relay.md)
 - [The loss of a zone with 3,000 collectors](zone-loss-at-scale.md)
+- [Slow hosts: shedding work instead of moving partitions](slow-hosts.md)
 - [Recovery from a mass restart with a backlog](mass-restart.md)
 - [Following the metadata, status and usage with 3,000 collectors](coordination-cost.md)
 - [A trace ID with a large share of all spans](hot-traces.md)

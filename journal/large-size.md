@@ -93,7 +93,7 @@ Run 2 led to relayed polls and a cache of remote runs. In it, 93 alert queries p
 - Machines mostly waited. In every period the collectors' were at least a third idle, and the workers' about half, also with a backlog of minutes.
 - It is the tail. With the large rule, 90% of the partitions had decided a cut after 2.3 s, and the last after 18. Reduce needs the verdicts of all 141, so every collector waits for that one.
 - The last ones were slower machines. Hosts took 4 to 9% of the CPU time on average, but 30 to 58% from a few workers, which are most of the row "Last in merge". One collector machine lost 56%.
-  With 144 workers, one of them nearly always is that slow.
+  With 144 workers, one of them nearly always is that slow. The tail of decide had [another cause](slow-hosts.md#what-the-large-run-showed).
 - In the zone's loss, the 46 moved partitions loaded in 12 to 33 s (median 20), which includes reading their filters. Then workers with two partitions and a slow host were last. Workers reached 10.5 of their 12 GiB, and none ran out.
 
 ## What run 3 showed

@@ -81,7 +81,7 @@ In a [run with 3,000 collectors](large-size.md), a few machines lost half of the
 
 A slow CPU is not excluded as a target: its partitions count twice. With an exclusion, older machines that are added to an overloaded cluster would get no work.
 
-Two limits remain. A new coordinator knows only the published slow workers. And worker-14, which lost 39–46% of its CPU time, is never named slow in the two coordinators' logs that were read, so none of this would have moved its partition.
+Two limits remain. A new coordinator knows only the published slow workers. And worker-14, which lost 39–46% of its CPU time, is never named slow in the two coordinators' logs that were read, so none of this would have moved its partition. [Slow hosts](slow-hosts.md) continues this.
 
 ### A mass stop
 

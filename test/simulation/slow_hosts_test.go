@@ -41,7 +41,7 @@ func TestCapacityOfChangingWorkersFalls(t *testing.T) {
 }
 
 // The lost zone has the coordinator. One worker is slow from before the loss, and another replaces it during the loss.
-// Most seeds exceed maxDelay, so a pass does not show a fix. See journal/slow-hosts.md.
+// Some seeds exceed maxDelay, so a pass does not show a fix. See journal/slow-hosts.md.
 func TestCapacityOfTwoZonesWithSlowHostsSuffices(t *testing.T) {
 	runLoadedCluster(t, slowHostsSize, func(run *loadedCluster) {
 		const utilization, maxDelay, maxKnownDelay = 0.3, time.Minute, 2 * time.Minute
