@@ -150,6 +150,8 @@ func (selected *period) listCells() (cells []reportCell) {
 		selected.findQuantile(load.MetricAckSeconds, "p50", 0.5),
 		selected.findQuantile(load.MetricAckSeconds, "first p99", 0.5),
 		selected.findWorstMedian(load.MetricAckSeconds, "first p99"), selected.findQuantile(load.MetricAckSeconds, "first p99", 1))
+	addCell("The p99 of 90% of the collectors' machines, s: median; worst 10 s", "%.2f; %.2f",
+		selected.findQuantile(load.MetricHostAckSeconds, "", 0.5), selected.findWorstMedian(load.MetricHostAckSeconds, ""))
 	addCell("Settled, s: median; worst", "%.1f; %.1f",
 		selected.findQuantile(metricSettling, settlingSeries, 0.5), selected.findQuantile(metricSettling, settlingSeries, 1))
 	addCell("Longest gap in evaluation beyond the flush interval, s", "%.1f", selected.findQuantile(metricPause, "", 1))

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -15,6 +18,9 @@ const (
 	MetricSpanRate    = "spans_per_second"
 	MetricAttemptRate = "attempts_per_second"
 	MetricAckSeconds  = "ack_seconds"
+	// MetricHostAckSeconds is the first attempts' p99 that 90% of the collectors' hosts do not exceed.
+	// One slow host sets the p99 of all requests, unless there are over 100.
+	MetricHostAckSeconds = "host_ack_seconds"
 )
 
 // WriteSeriesRow writes one row of a CSV file for "spanfold-bench chart" and "report".
@@ -31,6 +37,7 @@ type LatencyLog struct {
 	latencies LatencyHistogram
 	// firstLatencies omits the retries, and so the time that a failed collector has cost.
 	firstLatencies LatencyHistogram
+	hostLatencies  map[string]*LatencyHistogram // firstLatencies by the endpoint's host.
 	spanCount      int64
 	failedCount    int64
 	err            error // The first write error.
@@ -49,7 +56,32 @@ func (log *LatencyLog) AddAttempt(attempt Attempt) {
 	log.spanCount += attempt.SpanCount
 	if attempt.RetryCount == 0 {
 		log.firstLatencies.AddLatency(attempt.ComputeLatency())
+		log.findHostLatencies(attempt.Endpoint).AddLatency(attempt.ComputeLatency())
 	}
+}
+
+func (log *LatencyLog) findHostLatencies(endpoint string) *LatencyHistogram {
+	_, address, _ := strings.Cut(endpoint, "://")
+	host, _, _ := net.SplitHostPort(address) // Endpoints without a port count as one host.
+	if log.hostLatencies == nil {
+		log.hostLatencies = map[string]*LatencyHistogram{}
+	}
+	if log.hostLatencies[host] == nil {
+		log.hostLatencies[host] = new(LatencyHistogram)
+	}
+	return log.hostLatencies[host]
+}
+
+func (log *LatencyLog) computeHostLatency() time.Duration {
+	var latencies []time.Duration
+	for _, histogram := range log.hostLatencies {
+		latencies = append(latencies, histogram.SummarizeLatency().P99)
+	}
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[(9*len(latencies)+9)/10-1]
 }
 
 // Flush writes the current interval, and returns the first error of any write.
@@ -63,7 +95,8 @@ func (log *LatencyLog) Flush() error {
 		WriteSeriesRow(log.Output, log.end, MetricAttemptRate, "failed", float64(log.failedCount)/seconds),
 		WriteSeriesRow(log.Output, log.end, MetricAckSeconds, "p50", latency.P50.Seconds()),
 		WriteSeriesRow(log.Output, log.end, MetricAckSeconds, "p99", latency.P99.Seconds()),
-		WriteSeriesRow(log.Output, log.end, MetricAckSeconds, "first p99", log.firstLatencies.SummarizeLatency().P99.Seconds()))
+		WriteSeriesRow(log.Output, log.end, MetricAckSeconds, "first p99", log.firstLatencies.SummarizeLatency().P99.Seconds()),
+		WriteSeriesRow(log.Output, log.end, MetricHostAckSeconds, "", log.computeHostLatency().Seconds()))
 	*log = LatencyLog{Output: log.Output, end: log.end, err: err}
 	return err
 }
