@@ -16,10 +16,13 @@ import (
 // This file restricts responses to a teams.Reader. The functions for documents copy the fields that it may see, so a
 // new field is hidden until it is added here.
 
-// ReadTeams returns the teams of the newest rule set.
+// ReadTeams returns the teams of the newest rule set. On a busy node they may be as old as its results; see recentResults.
 func (service *Service) ReadTeams() (*teams.Set, error) {
 	if err := service.CheckStarted(); err != nil {
 		return nil, err
+	}
+	if results := service.recent.selectIfBusy(service.environment.Scheduler.Uptime()); results != nil {
+		return service.teams.Read(service.environment.Meta, results.snapshot.Schedule)
 	}
 	snapshot, err := service.scheduleReader.Read(state.ScheduleRecord.Range())
 	if err != nil {

@@ -48,7 +48,7 @@ const (
 )
 
 // progressPattern matches the times of the pipeline's progress, which depend on the sizes of the spans.
-var progressPattern = regexp.MustCompile(`"(as_of|cluster_time|admission_floor|\w+_before|unsealed_start|applied_at)":\d+`)
+var progressPattern = regexp.MustCompile(`"(as_of|cluster_time|admission_floor|\w+_before|unsealed_start|applied_at|period_seconds)":\d+`)
 
 // teamRequest is a request of the acceptance test. Its expectedText must be in the response of the team shop.
 type teamRequest struct{ route, body, accept, expectedText string }

@@ -127,6 +127,7 @@ func TestDeploymentPage(t *testing.T) {
 	t.Run("IngestRefusals", cluster.testIngestRefusals)
 	t.Run("RouteScopes", cluster.testRouteScopes)
 	t.Run("TeamScopes", cluster.testTeamScopes)
+	t.Run("TeamReads", cluster.testTeamReads)
 	t.Run("CommandCredentials", cluster.testCommandCredentials)
 	t.Run("MutualTLS", cluster.testMutualTLS)
 	t.Run("OTLPOverHTTP2", cluster.testOTLPOverHTTP2)

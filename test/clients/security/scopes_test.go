@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // tokenNames are those of the deployment page, with the scopes admin, ingest, read and rules:checkout.
@@ -78,6 +79,26 @@ func (cluster *deployment) testTeamScopes(t *testing.T) {
 	cluster.expectOutput(t, "spanfold rules rollback 1 --team checkout --prune"+asTeam, "Created rule set 4")
 	cluster.expectOutput(t, "spanfold rules status 4"+asTeam, "search_requests")
 	cluster.expectOutput(t, "spanfold rules history --diff | grep -o 'Z by [a-z-]*' | xargs", "Z by checkout-ci Z by checkout-ci Z by operator Z by checkout-ci")
+}
+
+// testTeamReads runs the commands with a team's token. The simulation tests what the responses hide.
+func (cluster *deployment) testTeamReads(t *testing.T) {
+	const asTeam = " --token-file checkout-read.token"
+	cluster.expectOutput(t, `spanfold tokens create checkout-read --scope read:checkout --auth-file auth.yaml --output-file checkout-read.token
+for HOST in "$A" "$B" "$C"; do rsync -p auth.yaml "$HOST:$CONFIG_DIR/"; done`, "Wrote token")
+	time.Sleep(time.Second) // The documented delay.
+	cluster.expectFailure(t, "spanfold status"+asTeam, "has listed none of the teams")
+	cluster.expectOutput(t, `echo "teams: [{name: checkout, selector: '{ resource.service.name = \"checkout\" }'}]" > teams.yaml
+spanfold teams apply teams.yaml`, "rule set 5")
+	for command, expected := range map[string]string{
+		"status": "Teams:", "rules status 5": "checkout_requests", "rules history --diff": "checkout_requests",
+		"rules diff more.yaml": "1 added", "usage": "checkout",
+	} {
+		cluster.waitForOutput(t, "spanfold "+command+asTeam+" > output.txt && ! grep search output.txt && cat output.txt", expected)
+	}
+	cluster.waitForOutput(t, "! spanfold trace 0123456789abcdef0123456789abcdef"+asTeam+" 2>&1", "no stored span of this token's teams")
+	cluster.expectFailure(t, "spanfold rules preview search.yaml --token-file checkout-ci.token", "can preview only the rules of")
+	cluster.expectFailure(t, "spanfold settings show"+asTeam, `needs "read"`)
 }
 
 func (cluster *deployment) testCommandCredentials(t *testing.T) {
