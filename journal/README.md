@@ -111,6 +111,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Search by scanning rows on the workers](trace-search.md)
 - [An attribute index in trace blocks](attribute-index.md)
 - [Searching whole traces](whole-trace-search.md)
+- [Reads with a team's token](team-reads.md)
 - [Ad hoc metrics over stored traces](ad-hoc-metrics.md)
 - [Exports read the stored objects](export.md)
 - [The web page and the usage endpoint](web-page.md)
