@@ -117,6 +117,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The web page and the usage endpoint](web-page.md)
 - [Monitoring, raw budgets and suspension](monitoring.md)
 - [Teams: ownership and raw budgets](teams.md)
+- [The teams' ingest quota and usage](team-quota.md)
 - [TLS and tokens](security.md)
 - [Rolling restarts, and the Helm chart](rolling-restarts.md)
 - [Multipart uploads and role credentials](s3-uploads.md)

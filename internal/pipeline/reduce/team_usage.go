@@ -24,7 +24,7 @@ func (flush *flush) attributeToTeams() {
 	}
 	// For a resource, teamsByCode holds its owner. For any other value it holds the team that has used it last.
 	teamsByCode, countsByTeam := make([]*usage.Counts, batch.CodeCount()), usage.ByTeam{}
-	keyBytes := map[spanbatch.ShapeID]int{}
+	shapeBytes := map[spanbatch.ShapeID]int{} // The size of a span without its values.
 	for index := range batch.Rows {
 		row := &batch.Rows[index]
 		counts := teamsByCode[row.Resource]
@@ -38,12 +38,15 @@ func (flush *flush) attributeToTeams() {
 			counts = countsByTeam[name]
 			teamsByCode[row.Resource] = counts
 		}
-		if _, isKnown := keyBytes[row.Shape]; !isKnown {
+		spanBytes, isKnown := shapeBytes[row.Shape]
+		if !isKnown {
+			spanBytes = fixedSpanBytes
 			for _, column := range batch.GetShape(row.Shape).Columns {
-				keyBytes[row.Shape] += len(batch.GetColumn(column).Key)
+				spanBytes += len(batch.GetColumn(column).Key)
 			}
+			shapeBytes[row.Shape] = spanBytes
 		}
-		codes, spanBytes, textBytes := batch.GetCodes(row), fixedSpanBytes+keyBytes[row.Shape], 0
+		codes, textBytes := batch.GetCodes(row), 0
 		for _, code := range codes {
 			valueBytes := len(batch.GetValue(code))
 			if spanBytes += valueBytes; teamsByCode[code] != counts {

@@ -180,6 +180,7 @@ func TestAdmittedRateIsWithinTenPercentOfTheQuota(t *testing.T) {
 		{"3,000 collectors", 60, scenario{limit: 200_000, spansPerRequest: 512, collectorCount: 3000, getLoad: setConstantLoad(2), maxRetries: 1}},
 		{"30 times the quota", 60, scenario{limit: 5000, spansPerRequest: 200, collectorCount: 600, getLoad: setConstantLoad(30)}},
 		{"unlimited retries", 60, scenario{limit: 5000, spansPerRequest: 200, collectorCount: 60, getLoad: setConstantLoad(2), maxRetries: math.MaxInt}},
+		{"5 requests per second", 60, scenario{limit: 2560, spansPerRequest: 512, collectorCount: 600, getLoad: setConstantLoad(3), maxRetries: 5}},
 		{"large requests", 180, scenario{limit: 1000, spansPerRequest: 512, collectorCount: 600, getLoad: setConstantLoad(3), maxRetries: 5}},
 		{"large requests without retries", 180, scenario{limit: 1000, spansPerRequest: 512, collectorCount: 3000, getLoad: setConstantLoad(3)}},
 		{"moving traffic", 60, scenario{limit: 10_000, spansPerRequest: 100, collectorCount: 60, getLoad: setConstantLoad(4), selectCollector: selectMovingCollector}},
