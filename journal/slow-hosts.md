@@ -38,7 +38,7 @@ The first scenario has two of 12 workers with 35 to 60% of their CPU time, and a
 | Shedding from a slowdown of 1.25 at a high load | 24.5, 44, 31, 45 | |
 
 - **Not moving gains the most.** A follower's loading saturated its worker for up to a minute and delayed that worker's own partition, which then had a second one. By then another host was slow. A slow worker that only decides is 30 to 60% busy.
-- **Delegates help the bad seeds, and cost the good ones 4 to 5 s.** Decide is about a third of a simulated worker's CPU time, and about an eighth in the real profiles, where store is a fifth. So they may gain more there.
+- **Delegates help the bad seeds, and cost the good ones 4 to 5 s.** In the real profiles store and merge are 30% of a worker's CPU time and decide 14%, and the slow hosts were last in merge. So they may gain more there.
 - **Workers with added partitions are no combiners.** Alone, and in an earlier form of the second scenario, that gave 83.5 and 103 instead of 114.5 and 77.5, which shows nothing. It follows from the real profiles: the verdict relay alone was 12% of worker-85's CPU time.
 - **Moves while the cluster is behind** changed nothing in four seeds of the zone's loss. Only unit tests show them. They are for the drain that did not end in the large run.
 - **A slow combiner** is avoided by a hedge. With 500 ms of scheduling delay and no finding by the coordinator, flushes reach merge within 0.4 s. The hedged call is empty: two combiners with the same flush would conflict, and one would repeat its whole group.
