@@ -27,7 +27,7 @@ The rule counts every span by customer, service and name. Seconds per flush, fro
 - At 2M spans/s, the 18.5 and 19.0 s were one machine's. Its collectors computed for 2.6 s per flush, three times as long as most, and were last in 16 of 18 flushes. Its host took only 8%, so the cause is unknown. The rule's third window settled in 14.3 s.
 - Reduce takes 0.9 µs more per span (`BenchmarkFlush`), and its runs 31 instead of 15 bytes per span.
 - With one partition at 84,000 spans/s and 780,000 groups per minute, merge takes 0.45 s of CPU time per flush, the seal 0.3 s per minute, and the background finalization 0.6 s. The worker peaked at 0.6 GiB.
-  That run was checked without a violation, after all changes but the early batch. Compaction was not measured.
+  That run was checked without a violation, after all changes but the early batch, and so was one of 6M spans with it. Compaction was not measured.
 
 ## The changes
 
