@@ -34,7 +34,7 @@ type CPUSample struct {
 	ProbeDuration time.Duration `json:"probe_duration,omitempty"`
 	// BusyPercent is the process's CPU time, in percent of the time in which it could run. 100 is one core.
 	BusyPercent int `json:"busy_percent,omitempty"`
-	// LoadPercent is the CPU time of the recent samples, in percent of what all processors could have run.
+	// LoadPercent is the CPU time of the recent samples, in percent of what CoreCount cores could have run.
 	LoadPercent int `json:"load_percent,omitempty"`
 	// PausedPercent is a lower bound on the share of the time in which the process is not scheduled. It is the median of
 	// the recent samples, so a single pause does not show.
@@ -130,6 +130,7 @@ func timeComputation() time.Duration {
 func StartCPUProbe(ctx context.Context) func() CPUSample {
 	var latest atomic.Pointer[CPUSample]
 	latest.Store(&CPUSample{})
+	coreCount := CoreCount // Not GOMAXPROCS, which the governor keeps near the cores in use.
 	go func() {
 		var totals probeTotals
 		var history []probeTotals
@@ -143,7 +144,7 @@ func StartCPUProbe(ctx context.Context) func() CPUSample {
 				machineTimes = readMachineTimes().CPUTotal
 				totals.setSteal(startTimes, machineTimes)
 				history = append(history[max(len(history)+1-LoadSampleCount, 0):], totals)
-				sample := summarizeHistory(history, runtime.GOMAXPROCS(0))
+				sample := summarizeHistory(history, coreCount)
 				latest.Store(&sample)
 				totals = probeTotals{}
 			}

@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -64,5 +65,18 @@ func TestStealSlowsProbeAndRaisesLoad(t *testing.T) {
 		if actual.ProbeDuration != expectedDuration || actual.LoadPercent != test.expectedLoad {
 			t.Errorf("%s: the sample is %+v, expected ProbeDuration=%s and LoadPercent=%d", name, actual, expectedDuration, test.expectedLoad)
 		}
+	}
+}
+
+func TestLoadIsRelativeToCoreCountInsteadOfGOMAXPROCS(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer func(coreCount int) { CoreCount = coreCount }(CoreCount)
+	CoreCount = 1 << 20
+	getSample := StartCPUProbe(t.Context())
+	for getSample().ProbeDuration == 0 {
+		timeComputation()
+	}
+	if actual := getSample(); actual.LoadPercent != 0 {
+		t.Errorf("the sample is %+v with one busy core of %d, expected LoadPercent=0", actual, CoreCount)
 	}
 }
