@@ -17,8 +17,10 @@ const (
 	cacheLifetime = 8 * time.Second
 	// relayCacheLifetime only frees the cache of a relay to which no partition has come. See retainUnevaluatedChunks.
 	relayCacheLifetime = 2 * time.Minute
-	maxChunksPerCache  = 256
-	maxChunksPerCall   = 16
+	// heldSpanReaderLifetime covers the lookups of a client that waits for a trace.
+	heldSpanReaderLifetime = 2 * time.Second
+	maxChunksPerCache      = 256
+	maxChunksPerCall       = 16
 	// After partialAnswerDelay a call loads no further chunk, and returns a prefix before its caller times out.
 	partialAnswerDelay = fetchTimeout / 2
 )
@@ -56,12 +58,15 @@ type streamCache struct {
 	chunks   []*chunk // In creation order.
 }
 
-// EvictIdleCaches frees the digests of streams that no partition has asked for recently.
+// EvictIdleCaches frees the digests of streams that no partition has asked for recently, and an idle heldSpanReader.
 func (server *Server) EvictIdleCaches() {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	now := server.environment.Scheduler.Uptime()
 	maps.DeleteFunc(server.caches, func(_ cacheKey, cache *streamCache) bool { return now-cache.usedAt > cache.lifetime })
+	if now-server.heldSpanReaderUsedAt > heldSpanReaderLifetime {
+		server.heldSpanReader = nil
+	}
 }
 
 func (server *Server) getOrCreateCache(key cacheKey, now time.Duration) *streamCache {

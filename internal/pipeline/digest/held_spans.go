@@ -27,12 +27,8 @@ func (server *Server) handleHeldSpans(request []byte) (response []byte, err erro
 	var id otlp.TraceID
 	decoder := codec.NewDecoder(request)
 	copy(id[:], decoder.ReadFixed(uint64(len(id))))
-	recordReader, isPooled := server.heldSpanReaders.Get().(*StreamReader)
-	if !isPooled {
-		recordReader = &StreamReader{Cache: &server.Chains}
-	}
-	defer server.heldSpanReaders.Put(recordReader)
-	recordReader.ReadRecords = server.streams.NewReader().Read
+	recordReader := server.takeHeldSpanReader()
+	defer server.returnHeldSpanReader(recordReader)
 	var recordWriter RecordWriter
 	var selectTrace SpanSelector = func(rows []spanbatch.Row, _ []Admission) (indexes []uint32, _ error) {
 		for index := range rows {
@@ -61,4 +57,21 @@ func (server *Server) handleHeldSpans(request []byte) (response []byte, err erro
 		response = codec.AppendBytes(response, recordWriter.AppendRecord(nil, spans, rowIndexes, windowSeconds))
 	}
 	return response, decoder.Err()
+}
+
+// takeHeldSpanReader reuses the reader of a recent lookup, because allocating the memory for a chain costs as much as
+// decoding it. Its decoded chain saves disk reads, so a sync.Pool would make a simulation irreproducible.
+func (server *Server) takeHeldSpanReader() (reader *StreamReader) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if reader, server.heldSpanReader = server.heldSpanReader, nil; reader == nil {
+		reader = &StreamReader{ReadRecords: server.streams.NewReader().Read, Cache: &server.Chains}
+	}
+	return reader
+}
+
+func (server *Server) returnHeldSpanReader(reader *StreamReader) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	server.heldSpanReader, server.heldSpanReaderUsedAt = reader, server.environment.Scheduler.Uptime()
 }

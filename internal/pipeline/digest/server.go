@@ -27,11 +27,12 @@ type Server struct {
 	streams     *stream.Store
 	// hedger is for the calls to replicas, and relayHedger for those to relays.
 	hedger, relayHedger hedge.Hedger
-	// heldSpanReaders holds *StreamReader. Allocating the memory for a chain costs as much as decoding it.
-	heldSpanReaders sync.Pool
 
 	mutex  sync.Mutex
 	caches map[cacheKey]*streamCache
+	// heldSpanReader is idle, or nil.
+	heldSpanReader       *StreamReader
+	heldSpanReaderUsedAt time.Duration
 }
 
 // NewServer returns a server that handles requests from other nodes.
