@@ -146,6 +146,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
 - [The cost per span after combiners and compressed appends](cost-after-combiners.md)
 - [The cost per span after long dictionaries](cost-after-dictionaries.md)
+- [Cache misses, decoding and the memory of chains](cache-misses.md)
 
 ## Tests and assumptions
 
