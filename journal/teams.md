@@ -5,7 +5,7 @@
 | Evaluation costs at most 3% more with 250 teams | Met. Evaluating and folding 1,400 rules, 1,046 of them of listed teams, took 749 ns per span against 748 (`BenchmarkTeams`, medians of 8 concurrent runs on a busy machine; in an earlier series they differed by 2%) |
 | Evaluation costs nothing without teams | Met: 744 ns against 755 before the change (`BenchmarkFlush`, in the same series) |
 | A change of teams restarts only the series that it can affect | Met if the selectors differ in the value or prefix of one attribute |
-| No team's token multiplies the storage | Met for keep and sample rules. Recording rules are stopped after one to two minutes. The gaps are below |
+| No team's token multiplies the storage | Met for stored spans, and missed for results. The gaps are below |
 | Cost and convergence of the budgets with 600 collectors, and the cost of teams for rules across spans | Not measured |
 
 **The problem.** A `rules:TEAM` token could read every span through a rule's labels, and its `keep: '{}'` stored all spans under default settings.
@@ -57,8 +57,7 @@ On a local cluster of real processes at 5,000 spans/s, `keep: '{}'` with the def
 
 In the simulation, a narrow rule of the same team kept all its 240 spans in the first three cases. In the last, each new rule starts with a cost of 1, and the team ends in debt.
 
-Overflowing recording rules cannot be thinned, because their results must be exact. A span counts only for the first rule that it overflows, so suspending the largest would take a round for each of many rules.
-The third round therefore suspends all. A suspended rule finishes its window, which can last a day, so it is abandoned after 10 minutes. That discards results by default, with a warning in each query; the alternative was a day of all spans.
+Overflowing recording rules were first suspended. [That stopped healthy rules](bug-team-overflow-stops-healthy-rules.md), so now only the storage of their excess spans is limited.
 
 An admin's rules of an unlisted team have no default budget, so clusters without tokens behave as before.
 
@@ -68,5 +67,4 @@ A second way to store everything needed no rule: `--rollout 168h --activate-afte
 
 - A new worker of partition 0 forgets the debts.
 - A burst on many collectors can exceed the 30 minutes of debt that are remembered. A rule that is deleted at once then costs 5 s of matches, with their traces, per 40 minutes.
-- A team can schedule overflowing rules over 15 minutes apart. Each then stores its spans for a minute or two.
-- Spans beyond a flush's 256 MiB of residuals are charged to no rule.
+- No budget covers the size of a team's results.

@@ -150,7 +150,7 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	if err != nil {
 		return api.ApplyResponse{}, err
 	}
-	if err := update.authorizeTeamChanges(snapshot); err != nil {
+	if err := update.authorizeTeamChanges(); err != nil {
 		return api.ApplyResponse{}, err
 	}
 	isUnchanged := update.isUnchanged()

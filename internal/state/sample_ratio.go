@@ -56,7 +56,7 @@ func (schedule Schedule) BuildSuccessor(activations []Activation, lastCut int64)
 			minima = AppendSampleMinimum(minima, SampleMinimum{LastCut: lastCut, Ratio: *ratio})
 		}
 	}
-	return Schedule{Activations: activations, SampleMinima: minima, LowestPositiveRatio: lowestPositive, TeamLocks: schedule.TeamLocks}
+	return Schedule{Activations: activations, SampleMinima: minima, LowestPositiveRatio: lowestPositive}
 }
 
 // FindLowestRuleRatio returns the lowest ratio of the sample rules that a collector may use from clusterTime on.

@@ -90,8 +90,6 @@ func (activation Activation) HasWindowsAfter(time int64) bool {
 type Schedule struct {
 	Versioned
 	Activations []Activation `json:"activations"`
-	// TeamLocks holds, by team, the time until which its token cannot start a recording rule.
-	TeamLocks map[string]int64 `json:"team_locks,omitempty"`
 	// SampleMinima holds the applies whose sample rules have set a new lowest ratio, oldest first.
 	SampleMinima []SampleMinimum `json:"sample_minima,omitempty"`
 	// LowestPositiveRatio is the lowest of all activations, also of those that have left the schedule.

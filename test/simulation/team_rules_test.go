@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -202,53 +201,45 @@ func TestKeepRuleObeysItsLimitAndExpiry(t *testing.T) {
 	})
 }
 
-func TestOverflowOfTeamsRuleIsStopped(t *testing.T) {
+func TestOverflowsStayWithinRawBudgetAndStopNoRule(t *testing.T) {
 	runWithBudget(t, func(cluster *cluster) {
-		const small, large = `{record: small, expr: '{} | rate()'}`, `{record: %s, max_groups: 1, expr: '{} | rate() by (trace:id)'}`
+		const minuteCount = 5
+		ruleList := `{record: small, expr: '{} | rate()'}, {keep: narrow, expr: '{ span.customer = 2 }'}`
+		for index := range 5 {
+			ruleList += fmt.Sprintf(`, {record: large%d, max_groups: 1, expr: '{} | rate() by (trace:id)'}`, index)
+		}
+		cluster.failures = append(cluster.failures, cluster.applyAsTeam("sales", ruleList))
 		cluster.sleep(2 * time.Minute)
-		cluster.failures = append(cluster.failures, cluster.applyAsTeam("sales", small+", "+fmt.Sprintf(large, "large")))
-		cluster.sendBudgetTraffic(3 * time.Minute)
+		traces := cluster.sendBudgetTraffic(minuteCount * time.Minute)
+		cluster.sleep(time.Minute)
 		status, err := cluster.getQueryService().GetRulesStatus(context.Background())
-		if err != nil || len(status.Suspended) != 1 || !strings.HasPrefix(status.Suspended[0].Suspension, "raw budget: ") {
-			t.Errorf("the suspended rules are %+v with the error %v, expected the rule large", status.Suspended, err)
+		if err != nil || len(status.Suspended)+len(status.Limited) > 0 {
+			t.Errorf("the rules %+v are suspended and %+v limited, with the error %v; expected none", status.Suspended, status.Limited, err)
 		}
-		resumeRule := func() error {
-			_, err := cluster.getQueryService().ApplyRules(context.Background(), api.ApplyRequest{
-				Team: "sales", IsTeamScoped: true, Suspension: &api.Suspension{Rules: []string{"large"}, Resume: true},
-			})
-			return err
+		if actual, expected := cluster.countStoredSpans(traces[narrowCustomer]), len(traces[narrowCustomer])*budgetTraceSpanCount; actual != expected {
+			t.Errorf("the keep rule stored %d spans, expected %d", actual, expected)
 		}
-		for _, err := range []error{cluster.applyAsTeam("sales", small+", "+fmt.Sprintf(large, "renamed")), resumeRule()} {
-			if err == nil || !strings.Contains(err.Error(), "have exceeded its raw budget") {
-				t.Errorf("the error is %v, expected a refusal", err)
+		countsByRule := map[string]uint64{}
+		cluster.failures = append(cluster.failures, cluster.getQueryService().StreamResults(context.Background(), api.ResultQuery{}, func(result api.Result) error {
+			countsByRule[result.Rule] += uint64(result.Count)
+			return nil
+		}))
+		for _, name := range []string{"small", "large0", "large4"} {
+			if expected := uint64(minuteCount * 60 * budgetTraceCount * budgetTraceSpanCount); countsByRule[name] != expected {
+				t.Errorf("rule %s counts %d spans, expected %d", name, countsByRule[name], expected)
 			}
 		}
-		cluster.failures = append(cluster.failures, cluster.applyAsTeam("sales", small+`, {record: large, expr: '{} | rate() by (name)'}`))
-		cluster.sleep(17 * time.Minute)
-		cluster.failures = append(cluster.failures, resumeRule())
-	})
-}
-
-func TestManyOverflowingRulesWithLongWindowsAreAbandoned(t *testing.T) {
-	runWithBudget(t, func(cluster *cluster) {
-		const ruleCount = 30
-		content := "groups: [{name: sales, interval: 20m, rules: ["
-		for index := range ruleCount {
-			content += fmt.Sprintf(`{record: r%d, max_groups: 1, expr: '{} | rate() by (trace:id)'}, `, index)
+		overflowCount := 0
+		for _, id := range traces[broadCustomer] {
+			var traceStatus string
+			var spanCount int
+			_, _ = fmt.Sscan(cluster.describeTrace(id), &traceStatus, &spanCount)
+			if overflowCount += spanCount; traceStatus == "complete" && spanCount < budgetTraceSpanCount {
+				t.Errorf("trace %s is complete with %d spans, expected %d", id, spanCount, budgetTraceSpanCount)
+			}
 		}
-		_, err := cluster.getQueryService().ApplyRules(context.Background(), api.ApplyRequest{
-			Files: []api.RuleFile{{Content: content + "]}]"}}, Team: "sales", IsTeamScoped: true,
-		})
-		cluster.failures = append(cluster.failures, err)
-		cluster.sleep(cluster.Now().Add(time.Minute).Truncate(20 * time.Minute).Add(20 * time.Minute).Sub(cluster.Now()))
-		var rounds [][]pcommon.TraceID
-		for range 16 {
-			rounds = append(rounds, cluster.sendBudgetTraffic(10 * time.Second)[broadCustomer])
-			cluster.sleep(40 * time.Second)
-		}
-		cluster.sleep(time.Minute)
-		if first, last := cluster.describeTrace(rounds[0][50]), cluster.countStoredSpans(rounds[len(rounds)-1]); first == "404" || last > 0 {
-			t.Errorf("an early trace is %q and %d spans of the last traffic are stored, expected a stored trace and 0", first, last)
+		if minCount, maxCount := minuteCount*budgetSpanCount/2, (minuteCount+1)*budgetSpanCount; overflowCount < minCount || overflowCount > maxCount {
+			t.Errorf("%d overflowing spans are stored, expected %d to %d", overflowCount, minCount, maxCount)
 		}
 	})
 }

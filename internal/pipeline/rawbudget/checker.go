@@ -24,8 +24,6 @@ const (
 	maxResultAge = 4 * checkInterval
 	// Reduce has a backlog if it lags by backlogDelay more than the hold and two flushes.
 	backlogDelay = 15 * time.Second
-	// maxBacklogDelay bounds the backlog for which the limits wait.
-	maxBacklogDelay = 10 * time.Minute
 	// maxSnapshotGap is the longest time without a snapshot in which the checker cannot have missed a backlog.
 	maxSnapshotGap = 10 * time.Second
 	// correctionSeconds exceeds the default delay of an apply plus a window of a minute. A version that ends within it
@@ -96,16 +94,11 @@ type Checker struct {
 	controller    keeplimit.Controller
 	directive     *keeplimit.Directive
 	earlyReports  []keeplimit.Report // The answers to the directive, which the next step counts.
-	// excessStarts holds the uptime since which each team's recording rules have exceeded its budget.
-	excessStarts map[string]time.Duration
-	rounds       map[string]suspensionRounds // By team.
 }
 
 // NewChecker returns a checker that has no result yet.
 func NewChecker(environment *state.Environment, cache *ruleset.Cache, config Config, applyRules ApplyFunc) *Checker {
-	return &Checker{
-		environment: environment, flagConfig: config, config: config, applyRules: applyRules, cache: cache, rounds: map[string]suspensionRounds{},
-	}
+	return &Checker{environment: environment, flagConfig: config, config: config, applyRules: applyRules, cache: cache}
 }
 
 // Advance checks the budgets, if a check is due.
@@ -113,7 +106,8 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 	uptime := checker.environment.Scheduler.Uptime()
 	defer func() { checker.observedUntil = checker.environment.Scheduler.Uptime() + maxSnapshotGap }()
 	lagSeconds := snapshot.Coordinator.ClusterTime - snapshot.FindReducedWatermark().CoveredTime
-	hasBacklog := lagSeconds > state.ToSeconds(snapshot.Settings.Hold+2*snapshot.Settings.FlushInterval+backlogDelay)
+	maxLag := snapshot.Settings.Hold + 2*snapshot.Settings.FlushInterval + backlogDelay
+	hasBacklog := lagSeconds > state.ToSeconds(maxLag)
 	// A worker that has just started, resumed or received partition 0 does not know whether there was a backlog.
 	if (hasBacklog || uptime >= checker.observedUntil) && snapshot.Coordinator.Latest.Uptime > recent.Period {
 		checker.backlogExpiry = uptime + recent.Period
@@ -131,11 +125,9 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 		return err
 	}
 	usage, reports := fetchClusterUsage(checker.environment, snapshot, checker.directive)
-	overflows := checker.sumOverflows(usage)
 	if hasLimits {
-		minDelay := snapshot.Settings.Hold + snapshot.Settings.FlushInterval
-		storeDelay := min(max(time.Duration(lagSeconds)*time.Second, minDelay), minDelay+maxBacklogDelay)
-		checker.limitKeepRules(snapshot, reports, overflows, storeDelay+checkInterval)
+		lag := time.Duration(min(lagSeconds, state.ToSeconds(maxLag))) * time.Second
+		checker.limitKeepRules(snapshot, reports, max(lag, snapshot.Settings.Hold+snapshot.Settings.FlushInterval)+checkInterval, hasBacklog)
 	}
 	teamUsages := checker.sumByTeam(usage, checker.getReportedBudget)
 	checker.latest.Store(&checkResult{teams: teamUsages, uptime: uptime})
@@ -145,11 +137,10 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 			if _, isSet := checker.config.findBudget(team.Team, checker.teams); isSet {
 				suspension := &api.Suspension{Rules: team.selectExcessRules(), Reason: "the team " + team.formatExcess()}
 				failure = errors.Join(failure, checker.suspendRules(team, suspension))
-				overflows = slices.DeleteFunc(overflows, func(other *TeamUsage) bool { return other.Team == team.Team && len(suspension.Rules) > 0 })
 			}
 		}
 	}
-	return errors.Join(failure, checker.stopOverflows(snapshot, overflows, uptime < checker.backlogExpiry))
+	return failure
 }
 
 // getReportedBudget returns 0 for a rule that has no budget, or whose usage is about to end.

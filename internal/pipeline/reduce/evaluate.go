@@ -41,7 +41,9 @@ func (flush *flush) evaluateBatches(workers []*workerFlush, verdicts []decide.Ve
 			deferredRows[index] = append(deferredRows[index], overflow.RowIndex)
 			if overflow.Rule != nil {
 				worker.rawCounts[overflow.Rule]++
-				worker.rememberOverflow(overflow.RowIndex)
+				if environment := flush.environment; environment.KeepLimiter.AdmitOverflow(overflow.Rule, environment.TeamUsage.GetTeams(), environment.Scheduler.Uptime()) {
+					worker.rememberOverflow(overflow.RowIndex)
+				}
 			}
 		}
 		if spanCount := len(worker.dispositions); spanCount > 0 {

@@ -7,7 +7,8 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// The second pass must store each span that has exceeded a cardinality budget in the first, whichever process runs it.
+// The second pass must store each span that has exceeded a cardinality budget in the first, unless its team's raw budget
+// has refused it, whichever process runs the pass.
 // Evaluating a record again would select other spans, because budgets depend on the boundaries of flushes. So the first
 // pass commits state.Stream.Overflows, and only the process that ran it can narrow that range to single spans.
 

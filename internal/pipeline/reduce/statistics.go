@@ -49,8 +49,12 @@ func (reducer *Reducer) GetScrapedRawUsage() rawbudget.Usage {
 func (reducer *Reducer) ListProblems() (problems []string) {
 	overflows := slices.DeleteFunc(reducer.GetRawUsage().ListDescending(), func(usage rawbudget.RuleUsage) bool { return usage.Keep })
 	for _, usage := range overflows[:min(len(overflows), maxListedOverflows)] {
-		problems = append(problems, fmt.Sprintf("rule %q of team %q exceeds its cardinality budget (max_groups=%d, max_bytes=%d): %d spans were kept raw in the last minute",
-			usage.Name, usage.Team, usage.MaxGroups, usage.MaxBytes, usage.SpanCount))
+		outcome := "were kept raw in the last minute"
+		if usage.HasTeamBudget {
+			outcome = "exceeded it in the last minute; all are counted, and stored up to the team's raw budget"
+		}
+		problems = append(problems, fmt.Sprintf("rule %q of team %q exceeds its cardinality budget (max_groups=%d, max_bytes=%d): %d spans %s",
+			usage.Name, usage.Team, usage.MaxGroups, usage.MaxBytes, usage.SpanCount, outcome))
 	}
 	return problems
 }

@@ -41,21 +41,27 @@ type Step struct {
 	ClusterTime int64
 	// StoreDelay is the time from a match until its stored spans are reported.
 	StoreDelay time.Duration
-	// OverflowCounts has the spans of the last minute that each team's recording rules kept raw.
-	OverflowCounts map[string]int64
+	// HasBacklog says that any part of them may take longer. The matches then keep their reservations, and the stored
+	// spans are charged afterwards.
+	HasBacklog bool
 	// TeamNames has each team with a rule under its budget.
 	TeamNames []string
 	GetBudget func(team string) int64
 }
 
-// balance is a token bucket. The zero value is full.
+// balance is a token bucket. The zero value is full. usedSpans is negative only during a backlog, when the refill pays for
+// the reservations.
 type balance struct{ usedSpans float64 }
 
 // advance charges storedSpans, and returns the spans that matches may add until the next step.
-func (account *balance) advance(budget int64, storedSpans, reservedSpans float64, elapsed, storeDelay time.Duration) (allowance float64, isExhausted bool) {
+func (account *balance) advance(budget int64, storedSpans, reservedSpans float64, elapsed time.Duration, step Step) (allowance float64, isExhausted bool) {
 	rate := float64(budget) / time.Minute.Seconds()
-	capacity := rate * (time.Minute + storeDelay).Seconds()
-	account.usedSpans = min(max(account.usedSpans+storedSpans-rate*elapsed.Seconds(), 0), capacity+rate*maxDebt.Seconds())
+	capacity := rate * (time.Minute + step.StoreDelay).Seconds()
+	minUsedSpans := 0.0
+	if step.HasBacklog {
+		minUsedSpans = -reservedSpans
+	}
+	account.usedSpans = min(max(account.usedSpans+storedSpans-rate*elapsed.Seconds(), minUsedSpans), capacity+rate*maxDebt.Seconds())
 	available := capacity - account.usedSpans - reservedSpans
 	return max(available, minRefillShare*rate*StepInterval.Seconds()), available <= 0
 }
@@ -74,6 +80,7 @@ type ruleAccount struct {
 	pending   []admittedBatch // Those whose stored spans may not be reported yet.
 	// settledMatches and storedSpans decay with costHalfLife.
 	settledMatches, storedSpans float64
+	unchargedSpans              float64 // Those that were stored during a backlog.
 	matchedAt                   time.Duration
 	limitedAt                   int64
 
@@ -110,6 +117,20 @@ func (account *ruleAccount) limitDemand(allowance float64, elapsed time.Duration
 	return min(demand, allowance)
 }
 
+// settleMatches replaces the reservations that have reached step.StoreDelay with the stored spans.
+func (account *ruleAccount) settleMatches(step Step, elapsed time.Duration) {
+	account.storedCount, account.unchargedSpans = 0, account.unchargedSpans+account.storedCount
+	if step.HasBacklog {
+		return
+	}
+	account.storedCount, account.unchargedSpans = account.unchargedSpans, 0
+	decay := math.Exp2(-elapsed.Seconds() / costHalfLife.Seconds())
+	account.settledMatches, account.storedSpans = account.settledMatches*decay, account.storedSpans*decay+account.storedCount
+	for ; len(account.pending) > 0 && account.pending[0].uptime+step.StoreDelay <= step.Uptime; account.pending = account.pending[1:] {
+		account.settledMatches += account.pending[0].count
+	}
+}
+
 // IsIdle reports whether the controller remembers no rule and no usage.
 func (control *Controller) IsIdle() bool { return len(control.accounts)+len(control.teamBalances) == 0 }
 
@@ -123,14 +144,10 @@ func (control *Controller) RunStep(step Step) *Directive {
 	accounts := control.addReports(step)
 	accountsByTeam := map[string][]*ruleAccount{}
 	for _, account := range accounts {
-		decay := math.Exp2(-elapsed.Seconds() / costHalfLife.Seconds())
-		account.settledMatches, account.storedSpans = account.settledMatches*decay, account.storedSpans*decay+account.storedCount
-		for ; len(account.pending) > 0 && account.pending[0].uptime+step.StoreDelay <= step.Uptime; account.pending = account.pending[1:] {
-			account.settledMatches += account.pending[0].count
-		}
+		account.settleMatches(step, elapsed)
 		if account.fraction = 1; account.MaxSpansPerMinute > 0 {
 			reserved := account.countPendingMatches() * account.estimateCost()
-			allowance, _ := account.advance(account.MaxSpansPerMinute, account.storedCount, reserved, elapsed, step.StoreDelay)
+			allowance, _ := account.advance(account.MaxSpansPerMinute, account.storedCount, reserved, elapsed, step)
 			account.limitDemand(allowance, elapsed)
 		}
 		if account.HasTeamBudget {
@@ -207,12 +224,12 @@ func (control *Controller) limitTeam(team string, accounts []*ruleAccount, step 
 		delete(control.teamBalances, team)
 		return TeamDirective{}
 	}
-	storedSpans, reservedSpans := float64(step.OverflowCounts[team])*elapsed.Minutes(), 0.0
+	var storedSpans, reservedSpans float64
 	for _, account := range accounts {
 		storedSpans, reservedSpans = storedSpans+account.storedCount, reservedSpans+account.countPendingMatches()*account.estimateCost()
 	}
 	teamBalance := cmp.Or(control.teamBalances[team], &balance{})
-	allowance, isExhausted := teamBalance.advance(budget, storedSpans, reservedSpans, elapsed, step.StoreDelay)
+	allowance, isExhausted := teamBalance.advance(budget, storedSpans, reservedSpans, elapsed, step)
 	if control.teamBalances[team] = teamBalance; teamBalance.usedSpans == 0 {
 		delete(control.teamBalances, team)
 	}

@@ -28,6 +28,8 @@ type Directive struct {
 	// Rules has the keep and sample rules that have matched recently, by tracepolicy.ComputeRuleTag.
 	Rules map[uint32]RuleDirective `json:"rules,omitempty"`
 	Teams map[string]TeamDirective `json:"teams,omitempty"`
+	// CollectorCount divides a team's budget for the overflows of its recording rules.
+	CollectorCount int64 `json:"collector_count,omitempty"`
 }
 
 // RuleDirective limits one rule version.

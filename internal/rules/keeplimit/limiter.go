@@ -1,4 +1,4 @@
-// Package keeplimit enforces the raw budgets of keep and sample rules. Each node has a Limiter, and one Controller turns
+// Package keeplimit enforces the raw budgets of rules. Each node has a Limiter, and one Controller turns
 // their reports into a Directive for all.
 //
 // A limit ignores matches, and never spans of a kept trace, so a trace is still kept whole or not at all. Every
@@ -19,8 +19,12 @@ import (
 	"github.com/spanfold/spanfold/internal/teams"
 )
 
-// admissionSeed makes that hash independent of the one that samples traces, so that estimates stay unbiased.
-const admissionSeed = 0x726177
+const (
+	// admissionSeed makes that hash independent of the one that samples traces, so that estimates stay unbiased.
+	admissionSeed = 0x726177
+	// drainsPerMinute is above 1, so that only the Controller limits the steady matches of keep rules.
+	drainsPerMinute = 2
+)
 
 // matchCounts counts one rule's matches at one node.
 type matchCounts struct {
@@ -63,7 +67,10 @@ type Limiter struct {
 }
 
 // bucketKey names a team or a rule.
-type bucketKey struct{ team, rule string }
+type bucketKey struct {
+	team, rule string
+	isOverflow bool
+}
 
 type localBucket struct {
 	usedSpans float64
@@ -114,6 +121,23 @@ func (limiter *Limiter) AdmitMatch(match Match) bool {
 	return true
 }
 
+// AdmitOverflow reports whether a span beyond the cardinality budget of a recording rule is stored. Its rules count it in
+// either case. Overflows have a separate bucket with this collector's share of the budget, so they limit no keep rule.
+func (limiter *Limiter) AdmitOverflow(rule *rules.Rule, teamSet *teams.Set, uptime time.Duration) bool {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	budget := limiter.findTeamDirective(rule, teamSet).Budget
+	if budget == 0 {
+		return true
+	}
+	capacity := max(budget/max(limiter.directive.CollectorCount, 1)/drainsPerMinute, 1)
+	bucket, hasRoom := limiter.drainBucket(bucketKey{team: rule.Team, isOverflow: true}, capacity, uptime)
+	if hasRoom {
+		bucket.usedSpans++
+	}
+	return hasRoom
+}
+
 func (limiter *Limiter) getCounts(tag uint32, match Match) *matchCounts {
 	if counts := limiter.report.Matches[tag]; counts != nil {
 		return counts
@@ -147,10 +171,9 @@ func (limiter *Limiter) findTeamDirective(rule *rules.Rule, teamSet *teams.Set) 
 	return TeamDirective{Budget: budget}
 }
 
-// drainBucket returns a leaky bucket that holds a minute's budget, or nil if budget is 0. It drains twice that per
-// minute, so that only the Controller limits steady traffic.
-func (limiter *Limiter) drainBucket(key bucketKey, budget int64, uptime time.Duration) (_ *localBucket, hasRoom bool) {
-	if budget == 0 {
+// drainBucket returns a leaky bucket that drains drainsPerMinute times its capacity per minute, or nil if capacity is 0.
+func (limiter *Limiter) drainBucket(key bucketKey, capacity int64, uptime time.Duration) (_ *localBucket, hasRoom bool) {
+	if capacity == 0 {
 		return nil, true
 	}
 	bucket := limiter.buckets[key]
@@ -161,9 +184,9 @@ func (limiter *Limiter) drainBucket(key bucketKey, budget int64, uptime time.Dur
 		limiter.buckets[key] = bucket
 	}
 	if uptime > bucket.uptime {
-		bucket.usedSpans, bucket.uptime = max(bucket.usedSpans-2*float64(budget)*(uptime-bucket.uptime).Minutes(), 0), uptime
+		bucket.usedSpans, bucket.uptime = max(bucket.usedSpans-drainsPerMinute*float64(capacity)*(uptime-bucket.uptime).Minutes(), 0), uptime
 	}
-	return bucket, bucket.usedSpans < float64(budget)
+	return bucket, bucket.usedSpans < float64(capacity)
 }
 
 // IsActive reports whether CountStored and CountSampled have any use.

@@ -1,0 +1,31 @@
+# A team's overflowing rule stopped its healthy rules
+
+**Found by** an independent tester (a model), in a review of the raw budgets before their release.
+
+**Problem.** By default, the overflowing recording rules of a team were suspended. The third round suspended all of its recording rules, and after 10 minutes their open windows were abandoned.
+A backlog only delayed those steps. So default settings could stop alerts and discard results.
+
+**Cause.** The design assumed that an overflowing span must be stored for the results to be exact. It need not: reduce defers it, and a worker counts it from the deferred record. The copy in a trace block serves only for inspection.
+For the same reason, the spans beyond a flush's 256 MiB of residuals were never stored, although the docs listed them as a gap.
+
+| Option | Result |
+|---|---|
+| Suspend and abandon only the offending rule | Still discards results by default, and needs a lock against renaming |
+| Never store a team's overflows | The simplest, but it changes a team that is within its budget, and leaves no example of the excess |
+| Charge them to the bucket of the keep rules | The first flush of 600 collectors would put those rules in debt for 40 minutes |
+| **A separate bucket on each collector, with an equal share of the budget** | Chosen. It needs no feedback, so no fault or backlog affects it. A team whose spans reach few collectors stores less than its budget |
+
+The suspension rounds, the abandonment and the teams' locks are deleted. `--suspend-over-budget` works as in release 0.4.0.
+
+**Test.** `TestOverflowsStayWithinRawBudgetAndStopNoRule`.
+
+## A backlog limited a team that was within its budget
+
+The controller charged stored spans when reduce reported them. During a backlog the full bucket wasted its refill, and afterwards minutes of spans arrived at once. In a model of the controller,
+a backlog of 3 minutes cut a rule at 80% of its budget to 31% of its traces.
+
+During a backlog, the matches now keep their reservations, which the refill pays for, and the stored spans are charged when it ends.
+
+**What failed.** Letting the refill pay for reservations at all times. A new rule's cost is underestimated in its first minute, so the onset stored 18% more.
+
+**Test.** `TestBacklogDoesNotChangeBudget`.
