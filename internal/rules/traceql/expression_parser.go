@@ -147,7 +147,7 @@ func (p *parser) parseUnary() (Expression, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := checkBoolean(operand); err != nil {
+		if err := checkBoolean(p.resolveOperand(operand)); err != nil {
 			return nil, p.newErrorf(start, "operator `!`: %v; to negate a comparison, enclose it in parentheses", err)
 		}
 		return Unary{Operator: OperatorNot, Operand: operand}, nil

@@ -7,8 +7,23 @@ import (
 	"strings"
 )
 
+// aggregateOperand stands for the result of an aggregate in a type check. It is the aggregate's source text.
+type aggregateOperand string
+
+func (operand aggregateOperand) String() string { return string(operand) }
+
+// resolveOperand returns an aggregateOperand for the Field by which the condition of an AggregateFilter reads an aggregate.
+func (p *parser) resolveOperand(operand Expression) Expression {
+	if field, isField := operand.(Field); isField && p.aggregates != nil {
+		return aggregateOperand(field.Attribute)
+	}
+	return operand
+}
+
 func getType(expression Expression) Type {
 	switch typed := expression.(type) {
+	case aggregateOperand:
+		return TypeNumber
 	case Literal:
 		return typed.Type
 	case Field:
@@ -70,20 +85,21 @@ func checkAggregatedField(query *Query) error {
 
 // checkBinary checks the operand types, and parses the pattern of =~ and !~ into binary.
 func (p *parser) checkBinary(binary *Binary) error {
+	left, right := p.resolveOperand(binary.Left), p.resolveOperand(binary.Right)
 	switch operator := binary.Operator; {
 	case operator.IsLogical():
-		return cmp.Or(checkBoolean(binary.Left), checkBoolean(binary.Right))
+		return cmp.Or(checkBoolean(left), checkBoolean(right))
 	case operator.IsArithmetic():
-		if literal, isLiteral := binary.Right.(Literal); isLiteral && (operator == OperatorDivide || operator == OperatorModulo) {
+		if literal, isLiteral := right.(Literal); isLiteral && (operator == OperatorDivide || operator == OperatorModulo) {
 			if divisor, isNumeric := literal.toNumber(); isNumeric && divisor.ToFloat() == 0 {
 				return errors.New("division by zero")
 			}
 		}
-		return cmp.Or(checkNumeric(binary.Left), checkNumeric(binary.Right))
+		return cmp.Or(checkNumeric(left), checkNumeric(right))
 	case operator == OperatorMatch || operator == OperatorNotMatch:
 		return p.checkMatch(binary)
 	default:
-		return cmp.Or(checkComparison(operator, binary.Left, binary.Right), checkComparison(operator, binary.Right, binary.Left))
+		return cmp.Or(checkComparison(operator, left, right), checkComparison(operator, right, left))
 	}
 }
 
@@ -100,7 +116,7 @@ func checkComparison(operator Operator, operand, other Expression) error {
 		return checkNumeric(other)
 	case TypeNil:
 		switch other.(type) {
-		case Field, Call:
+		case Field, Call, aggregateOperand:
 		default:
 			return fmt.Errorf("only a field or a function can be compared with nil, found `%s`", other)
 		}
@@ -125,8 +141,8 @@ func checkComparison(operator Operator, operand, other Expression) error {
 }
 
 func (p *parser) checkMatch(binary *Binary) (err error) {
-	if actual := getType(binary.Left); actual != TypeString && actual != TypeDynamic {
-		return newTypeError(binary.Left, TypeString)
+	if left := p.resolveOperand(binary.Left); getType(left) != TypeString && getType(left) != TypeDynamic {
+		return newTypeError(left, TypeString)
 	}
 	literal, isLiteral := binary.Right.(Literal)
 	if !isLiteral || literal.Type != TypeString {
