@@ -94,3 +94,25 @@ func TestSearchRelatesSpansOfLongJob(t *testing.T) {
 		}
 	})
 }
+
+// The parent's filter is the more selective one. The uploaded blocks between it and the range exceed the budget of the
+// search for overlapping traces.
+func TestSearchFindsMatchWhoseParentEndsOutsideRange(t *testing.T) {
+	const blockCount = 40
+	runWithRetention(t, buildRetention(time.Hour, time.Hour), func(cluster *cluster, send func(...testSpan)) {
+		cluster.startBucket(time.Second)
+		id := pcommon.TraceID{1}
+		send(testSpan{traceID: id, endTime: cluster.Now(), customer: 1, isError: true})
+		for index := range blockCount {
+			cluster.sleep(10 * time.Second)
+			cluster.sendErrorRoots(listSpreadTraces(byte(2+index), 6))
+		}
+		start := cluster.Now()
+		send(testSpan{traceID: id, index: 1, endTime: start})
+		cluster.sleep(2 * time.Minute)
+		cluster.waitUntil(recoveryTimeout, cluster.checkUploaded)
+		for _, query := range []string{`{ span.customer = 1 } > {}`, `{ root.span.customer = 1 }`, `{} && { span.customer = 1 }`} {
+			cluster.checkTraceCount(t, query, start, 1)
+		}
+	})
+}

@@ -69,6 +69,9 @@ func (collection *traceCollection) runPass(pass *TraceQuery) (hasMore bool, err 
 	result := &collection.result
 	pass.excludedIDs = collection.summarizedIDs
 	blocks, err := collection.scanRange(&found, pass)
+	if err == nil && len(found.Overlapping) < pass.Limit && pass.relatedSeconds != 0 {
+		blocks, err = collection.scanNearBlocks(&found, blocks, *pass)
+	}
 	if partial, isPartial := errors.AsType[*PartialScan](err); isPartial {
 		result.Partial, err = partial, nil
 	} else if err == nil && len(found.Overlapping) < pass.Limit {

@@ -20,26 +20,27 @@ const (
 	sampledBlockCount, firstBlockCount, sampledGroupCount = 2, 64, 4
 	// The unit of cost is the scan of one row group. Reading the traces of a row group costs evaluatedGroupCost.
 	evaluatedGroupCost, evaluatedTraceCost, minCost = 3, 0.05, 0.1
+	// indirectCostFactor prefers a condition on the spans of the result, because it also orders the traces.
+	indirectCostFactor = 2
 )
 
 // listTraceConditions returns the conditions among which selectTraceCondition chooses.
 func listTraceConditions(search *traceql.Search) (conditions []traceql.Expression) {
-	spanset.SelectTraceCondition(search.Pipeline, func(condition traceql.Expression) float64 {
+	spanset.SelectTraceCondition(search.Pipeline, 1, func(condition traceql.Expression) float64 {
 		conditions = append(conditions, condition)
 		return 0
 	})
 	return conditions
 }
 
-// selectTraceCondition takes the costs of listTraceConditions, or none.
-func selectTraceCondition(search *traceql.Search, costs []float64) traceql.Expression {
-	condition, _ := spanset.SelectTraceCondition(search.Pipeline, func(traceql.Expression) (cost float64) {
+// selectTraceCondition takes the costs of listTraceConditions, or none, and the result of measureNearRatio, or 0.
+func selectTraceCondition(search *traceql.Search, costs []float64, nearRatio float64) spanset.TraceCondition {
+	return spanset.SelectTraceCondition(search.Pipeline, indirectCostFactor*(1+nearRatio), func(traceql.Expression) (cost float64) {
 		if len(costs) > 0 {
 			cost, costs = costs[0], costs[1:]
 		}
 		return cost + minCost
 	})
-	return condition
 }
 
 // estimateCosts returns nil if there is no choice. blocks are in the order of the scan.

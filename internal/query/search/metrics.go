@@ -128,12 +128,12 @@ func requiresError(condition traceql.Expression) bool {
 
 // findSampleRatio returns the lowest probability with which a span that pipeline returns is stored.
 func (run *metricsRun) findSampleRatio(pipeline traceql.Pipeline) float64 {
-	_, cost := spanset.SelectTraceCondition(pipeline, func(condition traceql.Expression) float64 {
+	cost := spanset.SelectTraceCondition(pipeline, 1, func(condition traceql.Expression) float64 {
 		if requiresError(condition) {
 			return 0
 		}
 		return 1
-	})
+	}).Cost
 	lowestEver := run.snapshot.FindLowestSampleRatio(math.MaxInt64)
 	if cost == 0 || lowestEver == 1 {
 		return 1

@@ -52,7 +52,12 @@ func (times TimeRange) measureGap(startUnixNanos, endUnixNanos uint64) int64 {
 	return min(int64(end)-first, 0) + max(int64(min(startUnixNanos, end))-last, 0)
 }
 
-func (found traceMatch) measureDistance() int64 { return max(found.GapNanos, -found.GapNanos) }
+func (found traceMatch) measureDistance() int64 {
+	if found.IsConfirmed {
+		return 0
+	}
+	return max(found.GapNanos, -found.GapNanos)
+}
 
 // selectCandidates returns the maxCandidateCount candidates that are nearest to the range. It overwrites candidates.
 func selectCandidates(candidates []traceMatch) []traceMatch {

@@ -14,7 +14,9 @@ import (
 type traceParameters struct {
 	Filter string    `json:"filter"`
 	Costs  []float64 `json:"costs,omitempty"` // For selectTraceCondition.
-	Limit  int       `json:"limit"`
+	// NearRatio is that of selectTraceCondition.
+	NearRatio float64 `json:"near_ratio,omitempty"`
+	Limit     int     `json:"limit"`
 	// MinEndUnixNanos, unless 0, is the time of the oldest of Limit matches that the search already has.
 	MinEndUnixNanos uint64 `json:"min_end,omitempty"`
 	// ExcludedIDs are traces whose matches the scan ignores.
@@ -26,6 +28,7 @@ type traceScanner struct {
 	// filter selects the spans that are matches, or unless plan is nil, whose traces are evaluated.
 	filter     traceql.Expression
 	plan       *spanset.Plan
+	isIndirect bool // See spanset.TraceCondition.
 	condition  traceblock.Condition
 	times      TimeRange
 	limit      int
@@ -47,7 +50,8 @@ func newTraceScanner(parameters traceParameters, times TimeRange) (jobScanner[tr
 	scanner := &traceScanner{times: times, limit: parameters.Limit, isExcluded: map[otlp.TraceID]bool{}}
 	var isExact bool
 	if scanner.filter, isExact = spanset.FindSpanCondition(search.Pipeline); !isExact {
-		scanner.filter, scanner.plan = selectTraceCondition(search, parameters.Costs), spanset.Compile(search.Pipeline)
+		selected := selectTraceCondition(search, parameters.Costs, parameters.NearRatio)
+		scanner.filter, scanner.isIndirect, scanner.plan = selected.Expression, selected.IsIndirect, spanset.Compile(search.Pipeline)
 	}
 	scanner.condition = planCondition(scanner.filter)
 	scanner.minEnd.Store(parameters.MinEndUnixNanos)
@@ -84,6 +88,9 @@ func (scanner *traceScanner) getTimeBounds() traceblock.TimeBounds {
 		return traceblock.TimeBounds{MinEndUnixNanos: minEnd, MaxStartUnixNanos: last}
 	}
 	if distance := scanner.maxDistance.Load(); distance != 0 {
+		if scanner.isIndirect { // Each span of scanNearBlocks can become a confirmed candidate.
+			distance = max(distance, relatedSeconds*1e9)
+		}
 		return traceblock.TimeBounds{MinEndUnixNanos: first - min(distance, first), MaxStartUnixNanos: last + distance}
 	}
 	return traceblock.AllTimes
@@ -136,6 +143,9 @@ func (scanner *traceScanner) scanBlock(scan *blockScan) error {
 			return err
 		}
 		match := traceMatch{ID: id, EndUnixNanos: cursor.EndUnixNanos, GapNanos: scanner.times.measureGap(startUnixNanos, cursor.EndUnixNanos)}
+		if match.GapNanos != 0 && scanner.plan != nil {
+			match.IsConfirmed = scanner.times.measureGap(test.loader.GetTraceTimes()) == 0
+		}
 		last, lastCandidate := len(added.Overlapping)-1, len(added.Candidates)-1
 		switch {
 		case match.GapNanos != 0 && lastCandidate >= 0 && added.Candidates[lastCandidate].ID == id:

@@ -95,6 +95,8 @@ type traceMatch struct {
 	EndUnixNanos uint64       `json:"end"` // Of the latest matching span.
 	// GapNanos is TimeRange.measureGap of the matching span that is nearest to the range.
 	GapNanos int64 `json:"gap,omitempty"`
+	// IsConfirmed is true for a candidate whose trace overlaps the range, as its evaluation has shown.
+	IsConfirmed bool `json:"confirmed,omitempty"`
 }
 
 // traceMatches is the result of scanning one or more blocks.
@@ -151,7 +153,8 @@ func (current *operation) scanTraceBlocks(
 		relatedSeconds: current.findRelatedSeconds(query.relatedSeconds, query.condition),
 		getParameters: func() traceParameters {
 			return traceParameters{
-				Filter: query.Filter, Costs: query.costs, Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs,
+				Filter: query.Filter, Costs: query.costs, NearRatio: current.measureNearRatio(query.Times),
+				Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs,
 			}
 		},
 		addResult: func(result traceMatches) { found.addMatches(result, query.Limit) },

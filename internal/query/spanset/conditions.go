@@ -36,48 +36,60 @@ func FindSpanCondition(stage traceql.Stage) (condition traceql.Expression, isExa
 	return True, false
 }
 
-// otherSpanCostFactor prefers a condition on the spans of the result, because it also orders the traces.
-const otherSpanCostFactor = 2
+// TraceCondition is a condition that some span of each matching trace satisfies, and that reads only the span itself.
+type TraceCondition struct {
+	Expression traceql.Expression
+	Cost       float64
+	// IsIndirect is true if a span of the result may fail it. The spans that satisfy it can then end at other times.
+	IsIndirect bool
+}
 
-// SelectTraceCondition returns the cheapest condition that some span of each matching trace satisfies, and that reads
-// only the span itself. The calls of estimateCost depend only on stage.
-func SelectTraceCondition(stage traceql.Stage, estimateCost func(traceql.Expression) float64) (condition traceql.Expression, cost float64) {
-	condition, cost = True, math.Inf(1)
-	addAlternative := func(factor float64, alternative traceql.Expression, alternativeCost float64) {
-		if factor*alternativeCost < cost {
-			condition, cost = alternative, factor*alternativeCost
+// SelectTraceCondition returns the cheapest TraceCondition. The cost of an indirect one is multiplied by indirectFactor.
+// The calls of estimateCost depend only on stage.
+func SelectTraceCondition(stage traceql.Stage, indirectFactor float64, estimateCost func(traceql.Expression) float64) TraceCondition {
+	selected := TraceCondition{Expression: True, Cost: math.Inf(1)}
+	addAlternative := func(alternative TraceCondition, isIndirect bool) {
+		if isIndirect && !alternative.IsIndirect {
+			alternative.Cost, alternative.IsIndirect = alternative.Cost*indirectFactor, true
 		}
-	}
-	addStage := func(factor float64, nested traceql.Stage) {
-		alternative, alternativeCost := SelectTraceCondition(nested, estimateCost)
-		addAlternative(factor, alternative, alternativeCost)
+		if alternative.Cost < selected.Cost {
+			selected = alternative
+		}
 	}
 	switch typed := stage.(type) {
 	case traceql.Pipeline:
 		for _, nested := range typed {
-			addStage(1, nested)
+			addAlternative(SelectTraceCondition(nested, indirectFactor, estimateCost), false)
 		}
 	case traceql.SpansetFilter:
 		own, joined := splitCondition(typed.Condition)
 		if !isTrue(own) {
-			addAlternative(1, own, estimateCost(own))
+			addAlternative(TraceCondition{Expression: own, Cost: estimateCost(own)}, false)
 		}
 		for _, operand := range joined {
 			if source := findSourceCondition(operand); source != nil {
-				addAlternative(otherSpanCostFactor, source, estimateCost(source))
+				addAlternative(TraceCondition{Expression: source, Cost: estimateCost(source)}, true)
 			}
 		}
 	case traceql.SpansetOperation:
-		if typed.Relation == traceql.RelationEither {
-			left, leftCost := SelectTraceCondition(typed.Left, estimateCost)
-			right, rightCost := SelectTraceCondition(typed.Right, estimateCost)
-			return combine(traceql.OperatorOr, left, right), leftCost + rightCost
+		returnsLeft := typed.Relation <= traceql.RelationEither || typed.IsUnion
+		right := SelectTraceCondition(typed.Right, indirectFactor, estimateCost)
+		if typed.Relation != traceql.RelationEither {
+			addAlternative(right, returnsLeft)
 		}
-		if addStage(1, typed.Right); !typed.IsNegated {
-			addStage(otherSpanCostFactor, typed.Left)
+		if typed.IsNegated {
+			break
+		}
+		left := SelectTraceCondition(typed.Left, indirectFactor, estimateCost)
+		if typed.Relation != traceql.RelationEither {
+			addAlternative(left, true)
+		}
+		if returnsLeft {
+			either := combine(traceql.OperatorOr, left.Expression, right.Expression)
+			addAlternative(TraceCondition{Expression: either, Cost: left.Cost + right.Cost, IsIndirect: left.IsIndirect || right.IsIndirect}, false)
 		}
 	}
-	return condition, cost
+	return selected
 }
 
 // findSourceCondition returns what the parent, the root or another span must satisfy for a span to satisfy condition, or nil.

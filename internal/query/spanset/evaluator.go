@@ -98,6 +98,11 @@ func (e *Evaluator) Evaluate(trace Trace) ([]Spanset, error) {
 // MeasureTrace returns the latest end minus the earliest start of the last trace, in nanoseconds.
 func (e *Evaluator) MeasureTrace() uint64 { return e.join.measureDuration() }
 
+// GetTraceTimes returns the earliest start and the latest end of the last trace.
+func (e *Evaluator) GetTraceTimes() (startUnixNanos, endUnixNanos uint64) {
+	return e.join.firstStart, e.join.lastEnd
+}
+
 func (e *Evaluator) chargeBytes(byteCount int) error {
 	if e.valueBytes += byteCount; e.valueBytes > maxValueBytes {
 		return ErrTraceTooLarge
