@@ -6,7 +6,7 @@
 | The same in the first seconds | Missed by design: the burst and about 2 s of the excess pass |
 | No call on the acknowledgment path, and no cost without teams | Met |
 | Coordination does not grow with collectors times teams | Met, except for a refused team whose requests keep reaching new collectors: all then get its ratio |
-| Well under 3% of the CPU time with 250 teams | See [Cost](#cost) |
+| Well under 3% of the CPU time with 250 teams | Met with 3 collectors: 0.8% more, and about 1.3% by profiles. Not measured with 600 |
 | `/usage` within 1 s at 600 collectors | Not measured. It adds one call to the coordinator, whatever the number of collectors. It took 0.1 s with 3, and 0.7 s for a new window |
 
 ## The problem
@@ -71,5 +71,17 @@ The request is divided before it is parsed, so a refused span adds nothing to a 
 
 ## Cost
 
-Two clusters of 3 collectors and 3 workers ran at once on a busy machine, each with 20,000 spans/s and 1,400 rules. One had 250 teams with quotas that none reached, and no rules of their own.
-In four runs it used 3.7%, 1.7%, 3.7% and 1.1% more CPU time in a minute. The first and third had the teams in the cluster that started first. A profile attributes 1.4% to this code.
+Six clusters of 3 collectors and 3 workers ran at once on a busy machine, each with 1,400 rules and 150 s of 30,000 spans/s. Three had 250 teams, with quotas that none reached and no rules of their own.
+
+| Measurement | With teams | Without |
+|---|---|---|
+| CPU time until 50 s after the traffic | 75.1, 75.2 and 75.8 s | 73.8, 74.8 and 75.7 s |
+| The collectors' part of that | 50.3, 50.9 and 50.9 s | 49.7, 49.9 and 50.6 s |
+
+Seven earlier pairs compared one minute in the middle of a run, and showed 1% to 8% more with teams. That method is too noisy: two clusters without teams differed by 0.6% and by 10%.
+Profiles attribute 1.1% and 1.4% to this code, of which counting the stored spans' bytes is about 0.4 points.
+
+| Benchmark | Time |
+|---|---|
+| `BenchmarkApplyQuotas`: a request of 50 spans; of 1,000 resources with 8 spans each | 0.9 µs; 78 ns per span. Without the cache of owners 1.8 µs and 164 ns |
+| `BenchmarkTick`: the coordinator with 600 collectors that each see 50 of 250 teams | 4 ms per second, and 630 bytes per answer |
