@@ -142,8 +142,9 @@ func (decoder *Decoder) readLastRow(rows []Row) {
 }
 
 func (decoder *Decoder) readFirstRowOfShape(row *Row) {
-	batch, isValid := decoder.batch, false
-	if row.Shape, isValid = decoder.readShape(batch, &decoder.codes, &decoder.values); !isValid {
+	batch := decoder.batch
+	shape, isValid := decoder.readShape(batch, &decoder.codes, &decoder.values)
+	if row.Shape = shape; !isValid {
 		decoder.err = errInvalidReference
 		return
 	}
