@@ -41,6 +41,8 @@ type machine struct {
 	streamCommitError error
 	process           *simulation.Process // Nil while the node is down.
 	node              *roles.Node
+	// cpuSample, unless nil, replaces the samples of the node's CPU probe.
+	cpuSample *platform.CPUSample
 	// isReserved is true while a fault controls the machine's process.
 	isReserved bool
 }
@@ -163,7 +165,12 @@ func (cluster *cluster) startNode(target *machine) {
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}
 	options.Zone, options.Network = target.zone, slowReduceNetwork{endpoint, target, process}
-	options.SampleCPU = process.SampleCPU
+	options.SampleCPU = func() platform.CPUSample {
+		if target.cpuSample != nil {
+			return *target.cpuSample
+		}
+		return process.SampleCPU()
+	}
 	if cluster.relaysAllPolls {
 		options.MinRelayedNodeCount = 1
 	}

@@ -38,7 +38,10 @@ type Placer struct {
 func NewPlacer() *Placer {
 	return &Placer{
 		avoidedUntil: map[string]time.Duration{}, followingSince: map[int]time.Duration{},
-		slowness: slowDetector{speeds: map[string]workerSpeed{}, lastSlowAt: map[string]time.Duration{}},
+		slowness: slowDetector{
+			speeds: map[string]workerSpeed{}, lastSlowAt: map[string]time.Duration{},
+			delegates: delegateMonitor{blockedUntil: map[delegation]time.Duration{}},
+		},
 	}
 }
 

@@ -2,8 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -16,6 +19,45 @@ const (
 
 // delegatedSteps need no loading. The first gets the best delegate, because every window waits for it.
 var delegatedSteps = [...]state.Kind{state.KindMerge, state.KindStore}
+
+type delegation struct {
+	task       state.RecordName
+	delegateID string
+}
+
+// delegateMonitor finds the delegates that are blocked, as slowDetector finds such owners.
+type delegateMonitor struct {
+	blockedTicks map[delegation]int
+	// blockedUntil holds each finding for avoidanceDuration. Its worker is no delegate, and its task has no other finding,
+	// because that may be blocked on any worker.
+	blockedUntil map[delegation]time.Duration
+}
+
+func (monitor *delegateMonitor) hasFinding(isMatch func(delegation) bool) bool {
+	for found := range monitor.blockedUntil {
+		if isMatch(found) {
+			return true
+		}
+	}
+	return false
+}
+
+// observeTick must be called once per tick.
+func (monitor *delegateMonitor) observeTick(snapshot *state.Snapshot, poll *polling.Result, laggingTasks []state.RecordName) {
+	maps.DeleteFunc(monitor.blockedUntil, func(_ delegation, endTime time.Duration) bool { return endTime <= poll.EndUptime })
+	previousTicks := monitor.blockedTicks
+	monitor.blockedTicks = map[delegation]int{}
+	for _, task := range laggingTasks {
+		key := delegation{task: task, delegateID: snapshot.Coordinator.Delegates[task]}
+		if report := poll.LastReports[key.delegateID]; report == nil || isComputing(report) {
+			continue
+		}
+		monitor.blockedTicks[key] = previousTicks[key] + 1
+		if monitor.blockedTicks[key] >= blockedTickCount && !monitor.hasFinding(func(found delegation) bool { return found.task == task }) {
+			monitor.blockedUntil[key] = poll.EndUptime + avoidanceDuration
+		}
+	}
+}
 
 // assignDelegates returns the next Coordinator.Delegates. Each task of a worker with a slow CPU goes to another worker,
 // which adds no work, and gives each delegate much less than a partition would (journal/slow-hosts.md).
@@ -55,7 +97,8 @@ func (current *placement) assignDelegates() map[state.RecordName]string {
 }
 
 func (current *placement) canBeDelegate(id string) bool {
-	return !current.slowness.shedsWork(id) && current.avoidedUntil[id] == 0 && current.poll.SilentTicks[id] < pauseTickCount
+	return !current.slowness.shedsWork(id) && current.avoidedUntil[id] == 0 && current.poll.SilentTicks[id] < pauseTickCount &&
+		!current.slowness.delegates.hasFinding(func(found delegation) bool { return found.delegateID == id })
 }
 
 // selectDelegate returns "" unless a worker has spare CPU time, and fewer delegated tasks than one partition has.

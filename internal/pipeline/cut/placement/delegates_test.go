@@ -52,3 +52,25 @@ func TestOverloadedWorkerIsNoDelegate(t *testing.T) {
 		t.Errorf("the delegates are %v, expected none", cluster.snapshot.Coordinator.Delegates)
 	}
 }
+
+// The lag of partition 0's store follows that task to each delegate.
+func TestBlockedTaskChangesItsDelegateOnce(t *testing.T) {
+	for isBlocked, expectedCount := range map[bool]int{false: 1, true: 2} {
+		cluster, delegateIDs := newFixture("a b c d", "a b c"), map[string]bool{}
+		cluster.snapshot.Settings.FlushInterval = 10 * time.Second
+		cluster.slowness.nextMoveTime = time.Hour // No partition moves to the spare worker.
+		for now := int64(faultTime - 100); now < faultTime+100; now++ {
+			slowFault{slowdown: 3, delaySeconds: 30, loadPercent: 30}.applyTo(cluster, now)
+			for _, report := range cluster.poll.Reports {
+				report.CPU.BusyPercent = 100 * encodeFlag(!isBlocked)
+			}
+			cluster.runTicks(1)
+			if id := cluster.snapshot.Coordinator.Delegates[state.KindStore.FormatName(0)]; id != "" {
+				delegateIDs[id] = true
+			}
+		}
+		if len(delegateIDs) != expectedCount {
+			t.Errorf("isBlocked=%t: the task has had the delegates %v, expected %d", isBlocked, delegateIDs, expectedCount)
+		}
+	}
+}

@@ -55,6 +55,7 @@ type slowDetector struct {
 	partitions   []partitionLag
 	nextMoveTime time.Duration
 	headroom     headroomMonitor
+	delegates    delegateMonitor
 }
 
 type workerSpeed struct {
@@ -111,24 +112,29 @@ func (detector *slowDetector) shedsWork(id string) bool {
 
 func (detector *slowDetector) wasRecentlySlow(id string) bool { return detector.lastSlowAt[id] != 0 }
 
-// findLaggingPartitions must be called once per tick. It omits delegated tasks.
-func (detector *slowDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) []bool {
+// findLaggingPartitions must be called once per tick. It returns the delegated tasks that lag separately.
+func (detector *slowDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) (isLagging []bool, laggingTasks []state.RecordName) {
 	var medianCuts [len(laggingSteps)]int64
 	detector.headroom.observeTick(snapshot, poll)
-	isLagging := make([]bool, snapshot.Settings.PartitionCount)
+	isLagging = make([]bool, snapshot.Settings.PartitionCount)
 	isComparable := poll.IsDecideServing(snapshot) && len(detector.medianCuts) == lagTickCount
 	for index, step := range laggingSteps {
 		cursors := snapshot.Cursors.ListStep(step)
 		// A busy partition may also commit between two flushes.
 		medianCuts[index] = min(findMedianProgress(cursors).Cut, snapshot.Coordinator.FlushCut)
 		for partition, cursor := range cursors {
-			if isComparable && cursor.GetProgress().Cut < detector.medianCuts[0][index] {
-				isLagging[partition] = isLagging[partition] || snapshot.Coordinator.Delegates[step.FormatName(partition)] == ""
+			if !isComparable || cursor.GetProgress().Cut >= detector.medianCuts[0][index] {
+				continue
+			}
+			if name := step.FormatName(partition); snapshot.Coordinator.Delegates[name] != "" {
+				laggingTasks = append(laggingTasks, name)
+			} else {
+				isLagging[partition] = true
 			}
 		}
 	}
 	detector.medianCuts = append(detector.medianCuts[max(len(detector.medianCuts)+1-lagTickCount, 0):], medianCuts)
-	return isLagging
+	return isLagging, laggingTasks
 }
 
 // findWorkerToRelieve must be called once per tick. It returns a slow or blocked worker with a lagging partition, or "".
@@ -138,10 +144,15 @@ func (detector *slowDetector) findWorkerToRelieve(snapshot *state.Snapshot, poll
 	if len(assignments) == 0 {
 		return ""
 	}
-	now, isLagging := poll.EndUptime, detector.findLaggingPartitions(snapshot, poll)
+	now := poll.EndUptime
+	isLagging, laggingTasks := detector.findLaggingPartitions(snapshot, poll)
 	// A partition may be waiting for a paused worker, whose own report is out of date.
 	hasPausedOwner := slices.ContainsFunc(assignments, func(id string) bool { return poll.SilentTicks[id] >= pauseTickCount })
 	headroom := &detector.headroom
+	if hasPausedOwner || !headroom.hasHeadroom && !headroom.hasSpareCPU {
+		laggingTasks = nil
+	}
+	detector.delegates.observeTick(snapshot, poll, laggingTasks)
 	var slowID, blockedID string
 	for partition, id := range assignments {
 		lag := &detector.partitions[partition]
