@@ -14,35 +14,23 @@ const maxSortedBytes = 128 << 20
 // CombineTuples separates the merge items of one partition. It merges the tables of tuples, whose Time is the negated
 // window, and returns the other items unchanged.
 func CombineTuples(items []task.Item) (runs, tuples []task.Item, _ error) {
-	var builder neighborhood.Builder
-	remainingBytes := 0
-	for _, item := range items {
-		if item.Time < 0 {
-			remainingBytes += len(item.Data)
-		}
-	}
-	flushTables := func() {
-		for _, table := range builder.Finish(1) {
-			tuples = append(tuples, task.Item{Time: -table.Window, Data: table.Data})
-		}
-	}
-	for _, item := range items {
+	var merger neighborhood.TableMerger
+	for index, item := range items {
 		if item.Time >= 0 {
 			runs = append(runs, item)
-			continue
-		}
-		if builder.Size() == 0 {
-			builder.ReserveTables(min(remainingBytes, maxSortedBytes/4)) // A table is about a quarter of its size in memory.
-		}
-		remainingBytes -= len(item.Data)
-		if err := builder.AddTable(-item.Time, item.Data); err != nil {
+		} else if err := merger.AddTable(-item.Time, item.Data); err != nil {
 			return nil, nil, fmt.Errorf("read the tuples of window %d: %w", -item.Time, err)
 		}
-		if builder.Size() >= maxSortedBytes {
-			flushTables()
+		if merger.Size() >= maxSortedBytes || (index == len(items)-1 && merger.Size() > 0) {
+			tables, err := merger.Finish()
+			if err != nil {
+				return nil, nil, fmt.Errorf("merge tuples: %w", err)
+			}
+			for _, table := range tables {
+				tuples = append(tuples, task.Item{Time: -table.Window, Data: table.Data})
+			}
 		}
 	}
-	flushTables()
 	return runs, tuples, nil
 }
 

@@ -1,25 +1,38 @@
 package neighborhood
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
 )
 
 var errInvalidChunk = errors.New("a count, an index or a number of the chunk is out of range")
 
-// chunkDecoder reads the groups of one chunk.
+// groupOffsets locates a group in the structure and the numbers of its chunk.
+type groupOffsets struct{ structure, numbers uint32 }
+
+// chunkDecoder reads single groups of one chunk. The trace IDs need no decompression, because a join skips most groups
+// of the neighboring windows.
 type chunkDecoder struct {
-	structure, numbers     byteReader
-	groupCount, tupleCount uint64
-	// valueIndexes maps the chunk's values to those of the set that gets its groups. At first it is the identity.
-	valueIndexes  []uint32
-	previousNanos uint64
-	err           error
+	window   int64
+	traceIDs []byte
+	// encoded is the chunk and decompressed its section. remainder is the part of encoded that is not yet open.
+	encoded, decompressed, remainder []byte
+
+	// The results of open.
+	dictionary
+	// valueNumbers maps the chunk's value indexes to those of decoded tuples. At first it is the identity.
+	valueNumbers       []uint32
+	offsets            []groupOffsets // By group, and then the ends.
+	structure, numbers []byte         // With padding.
 }
 
 // byteReader is a codec.Decoder for the inner loops, with one check of the length per tuple. data has readerPadding bytes
@@ -29,12 +42,10 @@ type byteReader struct {
 	offset, end int
 }
 
-// readerPadding exceeds the bytes of a group's header or of a tuple, without its values, in either reader.
+// readerPadding exceeds the bytes of a tuple, without its values, in either reader.
 const readerPadding = 64
 
-func newByteReader(data []byte) byteReader {
-	return byteReader{data: append(append(make([]byte, 0, len(data)+readerPadding), data...), make([]byte, readerPadding)...), end: len(data)}
-}
+func appendPadding(data []byte) []byte { return append(data, make([]byte, readerPadding)...) }
 
 func (reader *byteReader) isOverrun() bool { return reader.offset > reader.end }
 
@@ -72,90 +83,129 @@ func (reader *byteReader) readSmall() uint64 {
 
 func decodeZigzag(number uint64) int64 { return int64(number>>1) ^ -int64(number&1) }
 
-// openChunk replaces the contents of set with the slots and values of a chunk. It retains nothing of encoded.
-func openChunk(set *tupleSet, encoded []byte) *chunkDecoder {
-	outer := codec.NewDecoder(encoded)
+// load copies a chunk, and reads its trace IDs.
+func (decoder *chunkDecoder) load(encoded []byte, window int64) error {
+	decoder.encoded = appendPadding(append(slices.Grow(decoder.encoded[:0], len(encoded)+readerPadding), encoded...))
+	outer := codec.NewDecoder(decoder.encoded[:len(encoded)])
 	outer.ExpectVersion(chunkVersion)
-	var buffer []byte
-	body := outer.ReadSection(&buffer)
-	if buffer == nil { // The section is not compressed, so body aliases encoded.
-		body = append(buffer, body...)
+	decoder.window, decoder.traceIDs, decoder.offsets = window, outer.ReadBytes(), decoder.offsets[:0]
+	if decoder.remainder = outer.ReadRemaining(); outer.Err() != nil {
+		return fmt.Errorf("decode a chunk of tuples: %w", outer.Err())
 	}
-	header, decoder := codec.NewDecoder(body), &chunkDecoder{}
-	*set = tupleSet{set.groups[:0], set.tuples[:0], set.valueIndexes[:0], set.values[:0], set.slotNames[:0]}
-	for count := header.ReadUvarint(); count > 0 && header.Err() == nil; count-- {
-		set.slotNames = append(set.slotNames, string(header.ReadBytes()))
+	if len(decoder.traceIDs) == 0 || len(decoder.traceIDs)%traceIDBytes != 0 {
+		return errInvalidChunk
 	}
-	valueCount := header.ReadUvarint()
-	decoder.groupCount, decoder.tupleCount = header.ReadUvarint(), header.ReadUvarint()
-	decoder.valueIndexes = make([]uint32, min(valueCount, uint64(len(body))))
-	for index := range decoder.valueIndexes {
-		slotIndex := header.ReadUvarint()
-		if slotIndex >= uint64(len(set.slotNames)) {
-			decoder.err = errInvalidChunk
-		}
-		set.values, decoder.valueIndexes[index] = append(set.values, value{uint32(slotIndex), header.ReadBytes()}), uint32(index)
-	}
-	if err := cmp.Or(outer.Err(), header.Err()); err != nil {
-		decoder.err = fmt.Errorf("decode a chunk of tuples: %w", err)
-	}
-	decoder.structure, decoder.numbers = newByteReader(header.ReadRemaining()), newByteReader(outer.ReadRemaining())
-	return decoder
-}
-
-// appendGroups adds the chunk's groups and tuples to set.
-func (decoder *chunkDecoder) appendGroups(set *tupleSet, window int64) error {
-	if decoder.err != nil {
-		return decoder.err
-	}
-	firstTuple := len(set.tuples)
-	for range decoder.groupCount {
-		if !decoder.appendGroup(set, window) {
+	for index := 1; index < decoder.countGroups(); index++ {
+		if bytes.Compare(decoder.getTraceID(index - 1)[:], decoder.getTraceID(index)[:]) >= 0 {
 			return errInvalidChunk
 		}
-	}
-	if decoder.groupCount == 0 || uint64(len(set.tuples)-firstTuple) != decoder.tupleCount {
-		return errInvalidChunk
 	}
 	return nil
 }
 
-func (decoder *chunkDecoder) readTimes() (startNanos, endNanos uint64) {
-	decoder.previousNanos += uint64(decodeZigzag(decoder.numbers.readUvarint()))
-	return decoder.previousNanos - decoder.numbers.readUvarint(), decoder.previousNanos
+func (decoder *chunkDecoder) countGroups() int { return len(decoder.traceIDs) / traceIDBytes }
+
+func (decoder *chunkDecoder) getTraceID(groupIndex int) *otlp.TraceID {
+	return (*otlp.TraceID)(decoder.traceIDs[groupIndex*traceIDBytes:])
 }
 
-func (decoder *chunkDecoder) appendGroup(set *tupleSet, window int64) (isValid bool) {
-	structure, numbers := &decoder.structure, &decoder.numbers
-	added := group{window: window, firstTuple: uint32(len(set.tuples))}
-	numbers.offset += copy(added.traceID[:], numbers.data[numbers.offset:])
-	decoder.previousNanos = uint64(window) * nanosPerSecond
-	if added.omitted.spanCount = structure.readSmall(); added.omitted.spanCount > 0 {
-		added.omitted.errorCount = structure.readSmall()
-		added.omitted.startNanos, added.omitted.endNanos = decoder.readTimes()
+func (decoder *chunkDecoder) isOpen() bool { return len(decoder.offsets) > 0 }
+
+// open reads the slots, the values and the sizes of the groups.
+func (decoder *chunkDecoder) open() error {
+	outer := codec.NewDecoder(decoder.remainder)
+	body := outer.ReadSection(&decoder.decompressed)
+	// The section aliases encoded if it is not compressed.
+	decoder.decompressed = appendPadding(append(decoder.decompressed[:0], body...))
+	header := codec.NewDecoder(decoder.decompressed[:len(body)])
+	decoder.slotNames, decoder.values, decoder.valueNumbers = decoder.slotNames[:0], decoder.values[:0], decoder.valueNumbers[:0]
+	for count := header.ReadUvarint(); count > 0 && header.Err() == nil; count-- {
+		decoder.slotNames = append(decoder.slotNames, string(header.ReadBytes()))
 	}
-	for !structure.isOverrun() && !numbers.isOverrun() {
-		tag := structure.readSmall()
-		if tag == 0 {
-			added.tupleCount = uint32(len(set.tuples)) - added.firstTuple
-			set.groups = append(set.groups, added)
-			return !structure.isOverrun()
+	valueCount := int(min(header.ReadUvarint(), uint64(len(body))))
+	decoder.values, decoder.valueNumbers = slices.Grow(decoder.values, valueCount), slices.Grow(decoder.valueNumbers, valueCount)
+	for index := range valueCount {
+		slotIndex := header.ReadUvarint()
+		if slotIndex >= uint64(len(decoder.slotNames)) {
+			return errInvalidChunk
 		}
-		span := tuple{flags: uint8(tag - 1), spanID: numbers.readUint64(), firstValue: uint32(len(set.valueIndexes))}
-		if span.flags&flagHasParentID != 0 {
+		decoder.values, decoder.valueNumbers = append(decoder.values, value{uint32(slotIndex), header.ReadBytes()}), append(decoder.valueNumbers, uint32(index))
+	}
+	var structureBytes, numberBytes uint64
+	offsets := append(slices.Grow(decoder.offsets, decoder.countGroups()+1), groupOffsets{})
+	for range decoder.countGroups() {
+		structureBytes += min(header.ReadUvarint(), math.MaxUint32)
+		numberBytes += min(header.ReadUvarint(), math.MaxUint32)
+		offsets = append(offsets, groupOffsets{uint32(structureBytes), uint32(numberBytes)})
+	}
+	structure, numbers := header.ReadRemaining(), outer.ReadRemaining()
+	if err := cmp.Or(outer.Err(), header.Err()); err != nil {
+		return fmt.Errorf("decode a chunk of tuples: %w", err)
+	}
+	if structureBytes != uint64(len(structure)) || numberBytes != uint64(len(numbers)) {
+		return errInvalidChunk
+	}
+	decoder.structure, decoder.numbers = decoder.decompressed[len(body)-len(structure):], decoder.encoded[len(decoder.encoded)-readerPadding-len(numbers):]
+	decoder.offsets = offsets
+	return nil
+}
+
+func (reader *byteReader) readTimes(previousNanos uint64) (startNanos, endNanos uint64) {
+	endNanos = previousNanos + uint64(decodeZigzag(reader.readUvarint()))
+	return endNanos - reader.readUvarint(), endNanos
+}
+
+// decodeGroup replaces the contents of set with the tuples of a group. The chunk must be open.
+func (decoder *chunkDecoder) decodeGroup(groupIndex int, set *tupleSet) (omitted totals, _ error) {
+	start, end := decoder.offsets[groupIndex], decoder.offsets[groupIndex+1]
+	structure := byteReader{decoder.structure, int(start.structure), int(end.structure)}
+	numbers := byteReader{decoder.numbers, int(start.numbers), int(end.numbers)}
+	tuples, valueIndexes, previousNanos := set.tuples[:0], set.valueIndexes[:0], uint64(decoder.window)*nanosPerSecond
+	for structure.offset < structure.end && !numbers.isOverrun() {
+		flags := uint8(structure.readSmall())
+		if flags == tagOmitted {
+			omitted.spanCount, omitted.errorCount = structure.readSmall(), structure.readSmall()
+			omitted.startNanos, omitted.endNanos = numbers.readTimes(previousNanos)
+			break
+		} else if flags >= 2*flagParentIndex {
+			return totals{}, errInvalidChunk
+		}
+		tuples = append(tuples, tuple{})
+		span := &tuples[len(tuples)-1]
+		span.flags, span.spanID, span.firstValue = flags, numbers.readUint64(), uint32(len(valueIndexes))
+		if flags&flagParentIndex != 0 {
+			span.parentID = numbers.readSmall()
+		} else if flags&flagHasParentID != 0 {
 			span.parentID = numbers.readUint64()
 		}
-		span.startNanos, span.endNanos = decoder.readTimes()
+		span.startNanos, span.endNanos = numbers.readTimes(previousNanos)
+		previousNanos = span.endNanos
 		span.kind, span.status = int32(decodeZigzag(structure.readSmall())), int32(decodeZigzag(structure.readSmall()))
 		for count := structure.readSmall(); count > 0; count-- {
 			index := structure.readUvarint()
-			if index >= uint64(len(decoder.valueIndexes)) || structure.isOverrun() {
-				return false
+			if index >= uint64(len(decoder.valueNumbers)) || structure.isOverrun() {
+				return totals{}, errInvalidChunk
 			}
-			set.valueIndexes = append(set.valueIndexes, decoder.valueIndexes[index])
+			valueIndexes = append(valueIndexes, decoder.valueNumbers[index])
 		}
-		span.valueCount = uint32(len(set.valueIndexes)) - span.firstValue
-		set.tuples = append(set.tuples, span)
+		span.valueCount = uint32(len(valueIndexes)) - span.firstValue
 	}
-	return false
+	if structure.offset != structure.end || numbers.offset != numbers.end {
+		return totals{}, errInvalidChunk
+	}
+	set.tuples, set.valueIndexes = tuples, valueIndexes
+	return omitted, resolveParentIndexes(tuples)
+}
+
+// resolveParentIndexes replaces each parentID that is an index in tuples with the span ID of that tuple.
+func resolveParentIndexes(tuples []tuple) error {
+	for index := range tuples {
+		if span := &tuples[index]; span.flags&flagParentIndex != 0 {
+			if span.parentID >= uint64(len(tuples)) {
+				return errInvalidChunk
+			}
+			span.parentID, span.flags = tuples[span.parentID].spanID, span.flags&^flagParentIndex
+		}
+	}
+	return nil
 }

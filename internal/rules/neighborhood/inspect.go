@@ -15,16 +15,19 @@ type Record struct {
 
 // ScanTable calls visit for each group of tuples in a Table.
 func ScanTable(data []byte, window int64, visit func(Record)) error {
-	var builder Builder
-	if err := builder.AddTable(window, data); err != nil {
-		return err
-	}
-	for _, current := range builder.set.groups {
-		record := Record{TraceID: current.traceID.String(), Window: window, OmittedSpanCount: current.omitted.spanCount}
-		for _, span := range builder.set.getTuples(&current) {
-			record.SpanIDs = append(record.SpanIDs, fmt.Sprintf("%016x", span.spanID))
+	var decoded tupleSet
+	return scanChunks(window, data, func(decoder *chunkDecoder) error {
+		for index := range decoder.countGroups() {
+			omitted, err := decoder.decodeGroup(index, &decoded)
+			if err != nil {
+				return err
+			}
+			record := Record{TraceID: decoder.getTraceID(index).String(), Window: window, OmittedSpanCount: omitted.spanCount}
+			for _, span := range decoded.tuples {
+				record.SpanIDs = append(record.SpanIDs, fmt.Sprintf("%016x", span.spanID))
+			}
+			visit(record)
 		}
-		visit(record)
-	}
-	return nil
+		return nil
+	})
 }

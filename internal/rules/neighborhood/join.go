@@ -31,10 +31,14 @@ type Request struct {
 	MaxTraceBytes int
 }
 
-// tupleReference is a tuple with its chunk. It is zero for no tuple.
+func (request *Request) isSelected(window int64) bool {
+	return request.Start <= window && window < request.End
+}
+
+// tupleReference is a tuple with its group. It is zero for no tuple.
 type tupleReference struct {
 	*tuple
-	chunk *chunk
+	group *decodedGroup
 }
 
 // relatives holds what the spans of one trace and window can read within one reach.
@@ -42,7 +46,9 @@ type relatives struct {
 	totals totals
 	root   tupleReference
 	// parents holds the two preferred spans with each ID, because a span is not its own parent.
-	parents map[uint64][2]tupleReference
+	parents [][2]tupleReference
+	// parentIndex has the index plus 1 in parents of each ID.
+	parentIndex spanIndex
 }
 
 // joiner is one call of Plan.Join.
@@ -53,11 +59,12 @@ type joiner struct {
 	yielder   platform.Yielder
 
 	// The current trace. groups is empty if it is too large, which makes partCount exceed 1.
-	traceID   otlp.TraceID
-	groups    []groupReference
-	windows   []int64 // The selected ones in which it has a span that a rule may match.
-	partCount uint64
-	part      uint64
+	traceID    otlp.TraceID
+	groups     []*decodedGroup
+	tupleCount int
+	windows    []int64 // The selected ones in which it has a span that a rule may match.
+	partCount  uint64
+	part       uint64
 }
 
 // Join calls request.Visit for each span of the selected windows that satisfies the local filter of some rule.
@@ -65,7 +72,7 @@ type joiner struct {
 func (plan *Plan) Join(request Request) error {
 	request.MaxTraceBytes = cmp.Or(request.MaxTraceBytes, defaultMaxTraceBytes)
 	current := &joiner{Request: request, plan: plan, relatives: make([]relatives, len(plan.reaches))}
-	scan := plan.startScan(request.Inputs, otlp.TraceID{})
+	scan := plan.startScan(&request, otlp.TraceID{})
 	for scan.peekTraceID() != nil {
 		if current.readTrace(scan); scan.err != nil {
 			break
@@ -86,12 +93,22 @@ func (plan *Plan) Join(request Request) error {
 func (j *joiner) readTrace(scan *groupScan) {
 	j.traceID, j.groups, j.windows = *scan.peekTraceID(), j.groups[:0], j.windows[:0]
 	releasedBytes := 0
+	j.tupleCount = 0
 	for next := &j.traceID; next != nil && *next == j.traceID; next = scan.peekTraceID() {
+		if !scan.cursors[0].isSelected && len(j.windows) == 0 {
+			j.yielder.AddWork(tupleNanos)
+			scan.skipGroup()
+			scan.releaseChunks()
+			continue
+		}
 		read := scan.readGroup()
-		j.yielder.AddWork(tupleNanos * int(1+read.tupleCount))
+		if read == nil {
+			return
+		}
+		j.tupleCount += len(read.tuples)
+		j.yielder.AddWork(tupleNanos * (1 + len(read.tuples)))
 		isCandidate := func(span tuple) bool { return span.flags&flagCandidate != 0 }
-		if j.Start <= read.window && read.window < j.End && !slices.Contains(j.windows, read.window) &&
-			slices.ContainsFunc(read.chunk.getTuples(read.group), isCandidate) {
+		if j.isSelected(read.window) && !slices.Contains(j.windows, read.window) && slices.ContainsFunc(read.tuples, isCandidate) {
 			j.windows = append(j.windows, read.window)
 		}
 		j.groups = append(j.groups, read)
@@ -104,7 +121,7 @@ func (j *joiner) readTrace(scan *groupScan) {
 }
 
 // visitGroups visits all groups of the current trace. Those of a large one are valid only until visit returns.
-func (j *joiner) visitGroups(visit func(groupReference) error) error {
+func (j *joiner) visitGroups(visit func(*decodedGroup) error) error {
 	if j.partCount == 1 {
 		for _, current := range j.groups {
 			if err := visit(current); err != nil {
@@ -113,10 +130,12 @@ func (j *joiner) visitGroups(visit func(groupReference) error) error {
 		}
 		return nil
 	}
-	scan := j.plan.startScan(j.Inputs, j.traceID)
+	scan := j.plan.startScan(&j.Request, j.traceID)
 	for next := scan.peekTraceID(); next != nil && bytes.Compare(next[:], j.traceID[:]) <= 0; next = scan.peekTraceID() {
-		if read := scan.readGroup(); read.traceID == j.traceID {
-			j.yielder.AddWork(tupleNanos * int(read.tupleCount))
+		if *next != j.traceID {
+			scan.skipGroup()
+		} else if read := scan.readGroup(); read != nil {
+			j.yielder.AddWork(tupleNanos * len(read.tuples))
 			if err := visit(read); err != nil {
 				return err
 			}
@@ -135,16 +154,12 @@ func (j *joiner) isInPart(spanID uint64) bool {
 
 // joinWindow visits the joined spans of the current trace and part in window.
 func (j *joiner) joinWindow(window int64) error {
-	const maxReusedParentCount = 64 // Clearing a map takes time in proportion to its capacity.
 	for index := range j.relatives {
-		parents := j.relatives[index].parents
-		if parents == nil || len(parents) > maxReusedParentCount {
-			parents = map[uint64][2]tupleReference{}
-		}
-		clear(parents)
-		j.relatives[index] = relatives{parents: parents}
+		found := &j.relatives[index]
+		found.totals, found.root, found.parents = totals{}, tupleReference{}, slices.Delete(found.parents, 0, len(found.parents))
+		found.parentIndex.reset(min(j.tupleCount, maxChunkTupleCount))
 	}
-	err := j.visitGroups(func(current groupReference) error {
+	err := j.visitGroups(func(current *decodedGroup) error {
 		for index, selected := range j.plan.reaches {
 			if max(current.window-window, window-current.window) <= selected.windowCount*j.WindowSeconds {
 				j.addRelatives(&j.relatives[index], selected, current)
@@ -156,14 +171,14 @@ func (j *joiner) joinWindow(window int64) error {
 		return err
 	}
 	output := j.SelectOutput(window)
-	return j.visitGroups(func(current groupReference) error {
+	return j.visitGroups(func(current *decodedGroup) error {
 		if current.window != window {
 			return nil
 		}
-		tuples := current.chunk.getTuples(current.group)
+		tuples := current.tuples
 		for index := range tuples {
 			if span := &tuples[index]; span.flags&flagCandidate != 0 && j.isInPart(span.parentID) {
-				output.addRow(&j.traceID, tupleReference{span, current.chunk}, j.relatives)
+				output.addRow(&j.traceID, tupleReference{span, current}, j.relatives)
 				if err := j.Visit(window, span.flags&flagTraceKept != 0); err != nil {
 					return err
 				}
@@ -173,11 +188,11 @@ func (j *joiner) joinWindow(window int64) error {
 	})
 }
 
-func (j *joiner) addRelatives(target *relatives, selected *reach, current groupReference) {
+func (j *joiner) addRelatives(target *relatives, selected *reach, current *decodedGroup) {
 	target.totals.add(current.omitted)
-	tuples := current.chunk.getTuples(current.group)
+	tuples := current.tuples
 	for index := range tuples {
-		span := tupleReference{&tuples[index], current.chunk}
+		span := tupleReference{&tuples[index], current}
 		target.totals.add(span.summarize())
 		if selected.readsRoot && span.flags&flagRoot != 0 && span.isPreferredTo(target.root.tuple) {
 			target.root = j.retainTuple(span)
@@ -185,10 +200,14 @@ func (j *joiner) addRelatives(target *relatives, selected *reach, current groupR
 		if !selected.readsParent || !j.isInPart(span.spanID) {
 			continue
 		}
-		if preferred := target.parents[span.spanID]; span.isPreferredTo(preferred[0].tuple) {
-			target.parents[span.spanID] = [2]tupleReference{j.retainTuple(span), preferred[0]}
+		number := target.parentIndex.getOrAdd(span.spanID)
+		if *number == 0 {
+			target.parents = append(target.parents, [2]tupleReference{j.retainTuple(span)})
+			*number = uint32(len(target.parents))
+		} else if preferred := &target.parents[*number-1]; span.isPreferredTo(preferred[0].tuple) {
+			*preferred = [2]tupleReference{j.retainTuple(span), preferred[0]}
 		} else if span.isPreferredTo(preferred[1].tuple) {
-			target.parents[span.spanID] = [2]tupleReference{preferred[0], j.retainTuple(span)}
+			preferred[1] = j.retainTuple(span)
 		}
 	}
 }
@@ -198,12 +217,12 @@ func (j *joiner) retainTuple(span tupleReference) tupleReference {
 	if j.partCount == 1 {
 		return span
 	}
-	copied, owner := *span.tuple, &chunk{cells: make([][roleCount]cell, span.valueCount)}
+	copied, owner := *span.tuple, &decodedGroup{cells: make([][roleCount]cell, span.valueCount)}
 	copied.firstValue = 0
-	for index, valueIndex := range span.chunk.getValueIndexes(span.tuple) {
-		source := span.chunk.values[valueIndex]
+	for index, valueIndex := range span.group.getValueIndexes(span.tuple) {
+		source := span.group.values[valueIndex]
 		owner.values = append(owner.values, value{slotIndex: uint32(index), data: bytes.Clone(source.data)})
-		owner.valueIndexes, owner.planSlots = append(owner.valueIndexes, uint32(index)), append(owner.planSlots, span.chunk.planSlots[source.slotIndex])
+		owner.valueIndexes, owner.planSlots = append(owner.valueIndexes, uint32(index)), append(owner.planSlots, span.group.planSlots[source.slotIndex])
 	}
 	return tupleReference{&copied, owner}
 }
@@ -237,8 +256,12 @@ func (found *relatives) findParent(span *tuple) tupleReference {
 	if span.flags&flagHasParentID == 0 {
 		return tupleReference{}
 	}
-	preferred := found.parents[span.parentID]
-	if span.parentID == span.spanID && preferred[0].tuple != nil && compareIdentities(span, preferred[0].tuple) == 0 {
+	number := found.parentIndex.find(span.parentID)
+	if number == 0 {
+		return tupleReference{}
+	}
+	preferred := &found.parents[number-1]
+	if span.parentID == span.spanID && compareIdentities(span, preferred[0].tuple) == 0 {
 		return preferred[1]
 	}
 	return preferred[0]

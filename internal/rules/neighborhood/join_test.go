@@ -1,6 +1,7 @@
 package neighborhood_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -140,10 +141,13 @@ func buildInputs(tb testing.TB, random *rand.Rand, plan *neighborhood.Plan, trac
 	for key, selected := range rows {
 		otlptest.CheckNoError(tb, builders[key[0]].AddRows(plan, batch, key[1], selected))
 	}
-	for _, table := range builders[2].Finish(3) {
-		otlptest.CheckNoError(tb, builders[1].AddTable(table.Window, table.Data))
+	var merger neighborhood.TableMerger
+	for _, table := range slices.Concat(builders[1].Finish(1), builders[2].Finish(3)) {
+		otlptest.CheckNoError(tb, merger.AddTable(table.Window, table.Data))
 	}
-	for _, table := range slices.Concat(builders[0].Finish(1), builders[1].Finish(1)) {
+	merged, err := merger.Finish()
+	otlptest.CheckNoError(tb, err)
+	for _, table := range slices.Concat(builders[0].Finish(1), merged) {
 		opened, err := sortedtable.OpenBytes(table.Data)
 		otlptest.CheckNoError(tb, err)
 		inputs = append(inputs, neighborhood.Input{Window: table.Window, Table: opened})
@@ -170,7 +174,7 @@ func computeResults(tb testing.TB, plan *neighborhood.Plan, request neighborhood
 		inputs = nil
 		output.Reset()
 	}
-	request.End, request.WindowSeconds = 2*firstWindow, windowSeconds
+	request.End, request.WindowSeconds = cmp.Or(request.End, 2*firstWindow), windowSeconds
 	request.SelectOutput = func(int64) *neighborhood.Output { return output }
 	request.Visit = func(window int64, _ bool) error {
 		inputs = append(inputs, fold.Input{RowIndex: uint32(len(inputs)), Window: window})
@@ -253,6 +257,18 @@ func FuzzJoinEqualsReference(f *testing.F) {
 	})
 }
 
+// Most traces have no span in the selected window, so the join skips their groups in the neighboring windows.
+func TestSingleWindowsEqualReference(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	ruleList, traces := parseRules(t, random, expressions), generateSpans(random, 250, 1000, 4)
+	plan, results := neighborhood.Compile(ruleList), map[string]string{}
+	inputs := buildInputs(t, random, plan, traces)
+	for window := int64(firstWindow); window < firstWindow+60; window += windowSeconds {
+		maps.Copy(results, computeResults(t, plan, neighborhood.Request{Inputs: inputs, Start: window, End: window + windowSeconds}))
+	}
+	compareResults(t, results, computeReferenceResults(t, ruleList, traces))
+}
+
 func TestJoinedSpanCanExceedAttributeColumns(t *testing.T) {
 	var selected []string
 	for index := range spanbatch.MaxAttributeCount + 1 {
@@ -315,15 +331,18 @@ func FuzzCorruptChunkIsAnError(f *testing.F) {
 	rows := buildInputs(f, random, plan, generateSpans(random, 2, 20, 4))[0].Table.Scan(nil, nil)
 	for rows.Next() {
 		for length := range len(rows.Value()) {
-			if new(neighborhood.Builder).AddTable(0, wrapChunk(rows.Value()[:length])) == nil {
+			if new(neighborhood.TableMerger).AddTable(0, wrapChunk(rows.Value()[:length])) == nil {
 				f.Fatalf("the first %d of %d bytes are a valid chunk", length, len(rows.Value()))
 			}
 		}
 		f.Add(slices.Clone(rows.Value()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var builder neighborhood.Builder
-		if builder.AddTable(0, wrapChunk(data)) == nil && len(builder.Finish(1)) != 1 {
+		var merger neighborhood.TableMerger
+		if merger.AddTable(0, wrapChunk(data)) != nil {
+			return
+		}
+		if tables, err := merger.Finish(); err == nil && len(tables) != 1 {
 			t.Error("a valid chunk gives no table")
 		}
 	})

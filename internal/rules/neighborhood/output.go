@@ -117,7 +117,7 @@ func (o *Output) setCell(added *cell) {
 
 // addValues adds those of the values of source whose slot has a key.
 func (o *Output) addValues(source tupleReference, keysBySlot []attributeKey, role int) {
-	owner := source.chunk
+	owner := source.group
 	for _, index := range owner.getValueIndexes(source.tuple) {
 		slotIndex := owner.planSlots[owner.values[index].slotIndex]
 		if slotIndex < 0 || keysBySlot[slotIndex] == noKey {

@@ -14,31 +14,39 @@ type Input struct {
 	Table  *sortedtable.Reader
 }
 
-// chunk is a decoded chunk of an Input.
+// chunk is a chunk of an Input. Its trace IDs are distinct, so a join needs one of its groups at a time.
 type chunk struct {
-	tupleSet
-	// planSlots holds the index in Plan.slots of each of slotNames, or -1.
-	planSlots []int
-	cells     [][roleCount]cell // By index in values.
-	byteCount int
+	decoder chunkDecoder
+	decodedGroup
 }
 
-// groupReference is a group with its chunk.
-type groupReference struct {
-	*group
-	chunk *chunk
+// decodedGroup is a group with the values of its chunk.
+type decodedGroup struct {
+	tupleSet
+	window  int64
+	omitted totals
+	values  []value
+	// planSlots holds the index in Plan.slots of each slot of the chunk, or -1.
+	planSlots []int
+	cells     [][roleCount]cell // By index in values.
+}
+
+func (current *chunk) measureBytes() int {
+	return len(current.decoder.encoded) + len(current.decoder.decompressed) + len(current.values)*valueBytes + len(current.tuples)*tupleBytes + 4*len(current.valueIndexes)
 }
 
 // inputCursor is the next group of an Input.
 type inputCursor struct {
 	rows       sortedtable.Iterator
 	window     int64
+	isSelected bool // By the Request.
 	chunk      *chunk
 	groupIndex int
 	high, low  uint64 // Of that group's trace ID.
 }
 
-// groupScan merges the groups of inputs in the order of their trace IDs. It implements heap.Interface.
+// groupScan merges the groups of inputs in the order of their trace IDs. Those of selected windows come first in a trace.
+// It implements heap.Interface.
 type groupScan struct {
 	plan    *Plan
 	cursors []*inputCursor
@@ -51,7 +59,10 @@ func (scan *groupScan) Len() int { return len(scan.cursors) }
 
 func (scan *groupScan) Less(left, right int) bool {
 	first, second := scan.cursors[left], scan.cursors[right]
-	return first.high < second.high || first.high == second.high && first.low < second.low
+	if first.high != second.high {
+		return first.high < second.high
+	}
+	return first.low < second.low || first.low == second.low && first.isSelected && !second.isSelected
 }
 
 func (scan *groupScan) Swap(left, right int) {
@@ -66,10 +77,11 @@ func (scan *groupScan) Pop() any {
 }
 
 // startScan starts at the chunks that may have the trace firstID, so it may begin with a few earlier traces.
-func (plan *Plan) startScan(inputs []Input, firstID otlp.TraceID) *groupScan {
+func (plan *Plan) startScan(request *Request, firstID otlp.TraceID) *groupScan {
 	scan := &groupScan{plan: plan}
-	for _, input := range inputs {
-		if cursor := (&inputCursor{rows: input.Table.Scan(firstID[:], nil), window: input.Window}); scan.advanceCursor(cursor) {
+	for _, input := range request.Inputs {
+		cursor := &inputCursor{rows: input.Table.Scan(firstID[:], nil), window: input.Window, isSelected: request.isSelected(input.Window)}
+		if scan.advanceCursor(cursor) {
 			heap.Push(scan, cursor)
 		}
 	}
@@ -78,7 +90,7 @@ func (plan *Plan) startScan(inputs []Input, firstID otlp.TraceID) *groupScan {
 
 // advanceCursor reports false at the end of the input, and after an error.
 func (scan *groupScan) advanceCursor(cursor *inputCursor) bool {
-	if cursor.groupIndex++; cursor.chunk == nil || cursor.groupIndex == len(cursor.chunk.groups) {
+	if cursor.groupIndex++; cursor.chunk == nil || cursor.groupIndex == cursor.chunk.decoder.countGroups() {
 		if cursor.chunk != nil {
 			scan.finished = append(scan.finished, cursor.chunk)
 		}
@@ -94,7 +106,7 @@ func (scan *groupScan) advanceCursor(cursor *inputCursor) bool {
 			return false
 		}
 	}
-	cursor.high, cursor.low = splitTraceID(&cursor.chunk.groups[cursor.groupIndex].traceID)
+	cursor.high, cursor.low = splitTraceID(cursor.chunk.decoder.getTraceID(cursor.groupIndex))
 	return true
 }
 
@@ -105,11 +117,17 @@ func (scan *groupScan) readChunk(cursor *inputCursor) (*chunk, error) {
 	} else {
 		decoded = &chunk{}
 	}
-	if err := openChunk(&decoded.tupleSet, cursor.rows.Value()).appendGroups(&decoded.tupleSet, cursor.window); err != nil {
-		return nil, err
+	decoded.tuples, decoded.valueIndexes = decoded.tuples[:0], decoded.valueIndexes[:0]
+	decoded.values, decoded.decoder.decompressed = decoded.values[:0], decoded.decoder.decompressed[:0]
+	return decoded, decoded.decoder.load(cursor.rows.Value(), cursor.window)
+}
+
+func (scan *groupScan) openChunk(decoded *chunk) error {
+	if err := decoded.decoder.open(); err != nil {
+		return err
 	}
-	decoded.planSlots = decoded.planSlots[:0]
-	for _, name := range decoded.slotNames {
+	decoded.window, decoded.values, decoded.planSlots = decoded.decoder.window, decoded.decoder.values, decoded.planSlots[:0]
+	for _, name := range decoded.decoder.slotNames {
 		index, isRead := scan.plan.slotsByName[name]
 		if !isRead {
 			index = -1
@@ -117,11 +135,7 @@ func (scan *groupScan) readChunk(cursor *inputCursor) (*chunk, error) {
 		decoded.planSlots = append(decoded.planSlots, index)
 	}
 	decoded.cells = append(decoded.cells[:0], make([][roleCount]cell, len(decoded.values))...)
-	decoded.byteCount = len(decoded.tuples)*tupleBytes + 4*len(decoded.valueIndexes)
-	for _, current := range decoded.values {
-		decoded.byteCount += valueBytes + len(current.data)
-	}
-	return decoded, nil
+	return nil
 }
 
 // peekTraceID returns the trace ID of the next group, or nil at the end and after an error.
@@ -129,25 +143,38 @@ func (scan *groupScan) peekTraceID() *otlp.TraceID {
 	if len(scan.cursors) == 0 || scan.err != nil {
 		return nil
 	}
-	return &scan.cursors[0].chunk.groups[scan.cursors[0].groupIndex].traceID
+	return scan.cursors[0].chunk.decoder.getTraceID(scan.cursors[0].groupIndex)
 }
 
-// readGroup returns the next group, which is valid until releaseChunks.
-func (scan *groupScan) readGroup() groupReference {
+// readGroup decodes the next group, and returns nil after an error. The group is valid until releaseChunks,
+// or until one of another trace is read.
+func (scan *groupScan) readGroup() *decodedGroup {
 	cursor := scan.cursors[0]
-	next := groupReference{&cursor.chunk.groups[cursor.groupIndex], cursor.chunk}
-	if scan.advanceCursor(cursor) {
+	current := cursor.chunk
+	if !current.decoder.isOpen() {
+		if scan.err = scan.openChunk(current); scan.err != nil {
+			return nil
+		}
+	}
+	if current.omitted, scan.err = current.decoder.decodeGroup(cursor.groupIndex, &current.tupleSet); scan.err != nil {
+		return nil
+	}
+	scan.skipGroup()
+	return &current.decodedGroup
+}
+
+func (scan *groupScan) skipGroup() {
+	if scan.advanceCursor(scan.cursors[0]) {
 		heap.Fix(scan, 0)
 	} else {
 		heap.Pop(scan)
 	}
-	return next
 }
 
 // measureFinishedBytes returns the memory that releaseChunks would free.
 func (scan *groupScan) measureFinishedBytes() (byteCount int) {
 	for _, finished := range scan.finished {
-		byteCount += finished.byteCount
+		byteCount += finished.measureBytes()
 	}
 	return byteCount
 }
