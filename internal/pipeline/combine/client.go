@@ -21,6 +21,8 @@ const (
 	// each, and would only concentrate memory and CPU time on one worker. So does one of over maxEncodedBytes.
 	maxPartBytes    = 384 << 10
 	maxEncodedBytes = 4 << 20
+	// A combiner only copies the tuples of the rules across spans, so they have a limit of their own.
+	maxTupleBytes = 4 << 20
 	// A typical flush of 33,000 spans has 3 MB of records, and encodes to 1 MB.
 	recordBytesPerEncodedByte = 3
 	// maxResidualBytes bounds the memory of residuals that compress well.
@@ -80,7 +82,8 @@ func (client *Client) Submit(flush *Flush, residualBytes int) (commit func() (me
 		return commitFlushes(environment, client.objects, steptime.Reduce, []*Flush{flush})
 	}
 	id, encoded := binary.LittleEndian.AppendUint64(nil, environment.Scheduler.GenerateRandom()), flush.appendEncoded(nil)
-	if combiner == nil || len(encoded) > client.computeMaxBytes() || residualBytes > maxResidualBytes {
+	tupleBytes := flush.measureTuples()
+	if combiner == nil || len(encoded)-tupleBytes > client.computeMaxBytes() || tupleBytes > maxTupleBytes || residualBytes > maxResidualBytes {
 		client.suspendCombining() // The next flushes are probably as large, and reduce divides them at less cost.
 		return commitAlone
 	}

@@ -386,6 +386,20 @@ func TestLargeFlushAndStreamWithManyPartsCommitAlone(t *testing.T) {
 	})
 }
 
+func TestTuplesHaveTheirOwnSizeLimit(t *testing.T) {
+	for tupleBytes, expected := range map[int][][]int{maxTupleBytes: {allMembers}, maxTupleBytes + 1: {{0}, allMembers[1:]}} {
+		runWithCombiner(t, func(test *fixture) {
+			flush := test.buildFlush(0)
+			flush.Output.MergeItems[0] = []task.Item{{Time: -window, Data: make([]byte, tupleBytes)}}
+			commit := test.newClient().Submit(flush, 0)
+			test.commitMembers(allMembers[1:], nil, quietTimeout*3/2)
+			_, err := commit()
+			test.checkNoError(err)
+			test.expectOutputs(expected...)
+		})
+	}
+}
+
 func TestCopiesOfSharedValueAreBounded(t *testing.T) {
 	const partitionCount = 250
 	flush := &Flush{Kept: encodeKeptSpans(t, partitionCount, 1_000_000, window)}

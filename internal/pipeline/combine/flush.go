@@ -50,6 +50,16 @@ func (flush *Flush) appendEncoded(buffer []byte) []byte {
 	return flush.Output.AppendEncoded(codec.AppendBytes(buffer, flush.Kept))
 }
 
+// measureTuples returns the bytes of the merge items that are tables of tuples, which have a negative Time.
+func (flush *Flush) measureTuples() (byteCount int) {
+	for _, item := range slices.Concat(flush.Output.MergeItems...) {
+		if item.Time < 0 {
+			byteCount += len(item.Data)
+		}
+	}
+	return byteCount
+}
+
 // decodeFlush copies encoded.
 func decodeFlush(encoded []byte) (flush *Flush, err error) {
 	decoder := codec.NewDecoder(bytes.Clone(encoded))
