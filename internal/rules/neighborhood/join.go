@@ -171,6 +171,7 @@ func (j *joiner) joinWindow(window int64) error {
 		return err
 	}
 	output := j.SelectOutput(window)
+	output.beginTrace()
 	return j.visitGroups(func(current *decodedGroup) error {
 		if current.window != window {
 			return nil
@@ -217,12 +218,11 @@ func (j *joiner) retainTuple(span tupleReference) tupleReference {
 	if j.partCount == 1 {
 		return span
 	}
-	copied, owner := *span.tuple, &decodedGroup{cells: make([][roleCount]cell, span.valueCount)}
+	copied, owner := *span.tuple, &decodedGroup{cells: make([]valueCells, span.valueCount)}
 	copied.firstValue = 0
 	for index, valueIndex := range span.group.getValueIndexes(span.tuple) {
-		source := span.group.values[valueIndex]
-		owner.values = append(owner.values, value{slotIndex: uint32(index), data: bytes.Clone(source.data)})
-		owner.valueIndexes, owner.planSlots = append(owner.valueIndexes, uint32(index)), append(owner.planSlots, span.group.planSlots[source.slotIndex])
+		owner.values = append(owner.values, value{data: bytes.Clone(span.group.values[valueIndex].data)})
+		owner.valueIndexes, owner.cells[index].slotIndex = append(owner.valueIndexes, uint32(index)), span.group.cells[valueIndex].slotIndex
 	}
 	return tupleReference{&copied, owner}
 }

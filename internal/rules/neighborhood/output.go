@@ -20,9 +20,8 @@ const (
 	tagString, tagBool = 1<<3 | 2, 2 << 3
 )
 
-// cell is a value in the batch of an Output. It is valid while epoch is that of the Output.
+// cell is a value in the batch of an Output.
 type cell struct {
-	epoch  uint64
 	key    attributeKey
 	column spanbatch.ColumnID
 	code   spanbatch.Code
@@ -36,10 +35,25 @@ const (
 	roleCount
 )
 
-// numberCell is the cell of a number, a kind or a status.
-type numberCell struct {
+// valueCells is what an Output reads of one value of a chunk. The cells are valid while epoch is that of the Output.
+type valueCells struct {
+	epoch     uint64
+	slotIndex int32 // In Plan.slots, or -1.
+	byRole    [roleCount]cell
+}
+
+// numberCache holds the cells of some numbers, kinds or statuses, by their remainder. A zero key marks an unused entry.
+type numberCache [8]struct {
 	cell
 	number uint64
+}
+
+// keyState is what an Output caches about one attribute key until its next Reset.
+type keyState struct {
+	// column, unless 0, is that of the key's values of columnType.
+	column     spanbatch.ColumnID
+	columnType otlp.ValueType
+	numbers    numberCache
 }
 
 // lastEpoch makes the epochs of all Outputs distinct.
@@ -53,7 +67,11 @@ type Output struct {
 	epoch           uint64
 	resource, scope spanbatch.Code
 	statusCodes     map[int32]spanbatch.Code
-	numberCells     []numberCell // The latest, by key.
+	keys            []keyState
+
+	// traceKeys holds the keys of the root and the totals, whose cells all spans of the current trace share.
+	traceKeys    []uint64
+	hasTraceKeys bool
 
 	// The current row. cells is by key, and valid for the keys in presentKeys.
 	cells       []cell
@@ -70,7 +88,8 @@ func (plan *Plan) NewOutput() *Output {
 	keyCount := len(plan.keyNames)
 	output := &Output{
 		Batch: spanbatch.NewBatch(), plan: plan, statusCodes: map[int32]spanbatch.Code{},
-		numberCells: make([]numberCell, keyCount), cells: make([]cell, keyCount), presentKeys: make([]uint64, keyCount/64+1),
+		keys: make([]keyState, keyCount), cells: make([]cell, keyCount),
+		presentKeys: make([]uint64, keyCount/64+1), traceKeys: make([]uint64, keyCount/64+1),
 	}
 	output.Reset()
 	return output
@@ -80,27 +99,44 @@ func (plan *Plan) NewOutput() *Output {
 func (o *Output) Reset() {
 	o.Batch.Reset()
 	clear(o.statusCodes)
+	clear(o.keys)
 	emptyHeader := spanbatch.AppendHeader(nil, nil, nil)
 	o.resource, o.scope = o.Batch.AddValue(spanbatch.ColumnResource, emptyHeader), o.Batch.AddValue(spanbatch.ColumnScope, emptyHeader)
-	o.epoch = lastEpoch.Add(1)
+	o.epoch, o.hasTraceKeys = lastEpoch.Add(1), false
 }
 
-func (o *Output) addRow(traceID *otlp.TraceID, own tupleReference, byReach []relatives) {
-	o.addValues(own, o.plan.ownKeys, roleOwn)
+// beginTrace must precede the rows that have other relatives than the previous row.
+func (o *Output) beginTrace() { o.hasTraceKeys = false }
+
+// addTraceValues must be the first step of a row.
+func (o *Output) addTraceValues(byReach []relatives) {
+	if o.hasTraceKeys {
+		copy(o.presentKeys, o.traceKeys)
+		return
+	}
 	for index, selected := range o.plan.reaches {
 		found := &byReach[index]
-		if parent := found.findParent(own.tuple); parent.tuple != nil {
-			o.addValues(parent, selected.parentKeys, roleParent)
-			o.addNumber(selected.parentKindKey, uint64(parent.kind), traceql.KindNames)
-			o.addNumber(selected.parentStatusKey, uint64(parent.status), traceql.StatusNames)
-			o.addNumber(selected.parentDurationKey, parent.endNanos-min(parent.startNanos, parent.endNanos), nil)
-		}
 		if found.root.tuple != nil {
 			o.addValues(found.root, selected.rootKeys, roleRoot)
 		}
 		o.addNumber(selected.durationKey, found.totals.endNanos-min(found.totals.startNanos, found.totals.endNanos), nil)
 		o.addNumber(selected.spanCountKey, found.totals.spanCount, nil)
 		o.addNumber(selected.errorCountKey, found.totals.errorCount, nil)
+	}
+	copy(o.traceKeys, o.presentKeys)
+	o.hasTraceKeys = true
+}
+
+func (o *Output) addRow(traceID *otlp.TraceID, own tupleReference, byReach []relatives) {
+	o.addTraceValues(byReach)
+	o.addValues(own, o.plan.ownKeys, roleOwn)
+	for index, selected := range o.plan.reaches {
+		if parent := byReach[index].findParent(own.tuple); parent.tuple != nil {
+			o.addValues(parent, selected.parentKeys, roleParent)
+			o.addNumber(selected.parentKindKey, uint64(parent.kind), traceql.KindNames)
+			o.addNumber(selected.parentStatusKey, uint64(parent.status), traceql.StatusNames)
+			o.addNumber(selected.parentDurationKey, parent.endNanos-min(parent.startNanos, parent.endNanos), nil)
+		}
 	}
 	row := spanbatch.Row{TraceID: *traceID, StartUnixNanos: own.startNanos, EndUnixNanos: own.endNanos, Kind: own.kind, Resource: o.resource}
 	binary.BigEndian.PutUint64(row.SpanID[:], own.spanID)
@@ -119,13 +155,16 @@ func (o *Output) setCell(added *cell) {
 func (o *Output) addValues(source tupleReference, keysBySlot []attributeKey, role int) {
 	owner := source.group
 	for _, index := range owner.getValueIndexes(source.tuple) {
-		slotIndex := owner.planSlots[owner.values[index].slotIndex]
-		if slotIndex < 0 || keysBySlot[slotIndex] == noKey {
+		cells := &owner.cells[index]
+		if cells.slotIndex < 0 || keysBySlot[cells.slotIndex] == noKey {
 			continue
 		}
-		cached := &owner.cells[index][role]
-		if cached.epoch != o.epoch || cached.key != keysBySlot[slotIndex] {
-			*cached = o.buildCell(keysBySlot[slotIndex], &o.plan.slots[slotIndex], owner.values[index].data)
+		if cells.epoch != o.epoch {
+			cells.epoch, cells.byRole = o.epoch, [roleCount]cell{}
+		}
+		cached := &cells.byRole[role]
+		if key := keysBySlot[cells.slotIndex]; cached.key != key {
+			*cached = o.buildCell(key, &o.plan.slots[cells.slotIndex], owner.values[index].data)
 		}
 		if cached.column < spanbatch.FixedColumnCount {
 			o.fixedCodes[cached.column], o.hasFixed[cached.column] = cached.code, true
@@ -140,11 +179,19 @@ func (o *Output) buildCell(key attributeKey, read *slot, data []byte) cell {
 	if column == 0 {
 		o.buffer = codec.AppendBytes(append(o.buffer[:0], tagKey), o.plan.keyNames[key])
 		o.buffer = codec.AppendBytes(append(o.buffer, tagValue), data)
-		attribute := spanbatch.Column{Key: o.plan.keyNames[key]}
-		_, attribute.Type, data = otlp.SplitTypedAttribute(o.buffer)
-		column = o.Batch.AddColumn(attribute)
+		var valueType otlp.ValueType
+		_, valueType, data = otlp.SplitTypedAttribute(o.buffer)
+		column = o.getOrAddColumn(key, valueType)
 	}
-	return cell{epoch: o.epoch, key: key, column: column, code: o.Batch.AddValue(column, data)}
+	return cell{key: key, column: column, code: o.Batch.AddValue(column, data)}
+}
+
+func (o *Output) getOrAddColumn(key attributeKey, valueType otlp.ValueType) spanbatch.ColumnID {
+	cached := &o.keys[key]
+	if cached.column == 0 || cached.columnType != valueType {
+		cached.column, cached.columnType = o.Batch.AddColumn(spanbatch.Column{Key: o.plan.keyNames[key], Type: valueType}), valueType
+	}
+	return cached.column
 }
 
 // addNumber adds an integer, or with names the label text of a kind or status; see traceql.ReplaceFields.
@@ -152,8 +199,8 @@ func (o *Output) addNumber(key attributeKey, number uint64, names []string) {
 	if key == noKey {
 		return
 	}
-	cached := &o.numberCells[key]
-	if cached.epoch != o.epoch || cached.number != number {
+	cached := &o.keys[key].numbers[number%uint64(len(numberCache{}))]
+	if cached.key == noKey || cached.number != number {
 		valueType := otlp.ValueString
 		switch {
 		case names == nil:
@@ -163,10 +210,8 @@ func (o *Output) addNumber(key attributeKey, number uint64, names []string) {
 		default:
 			o.buffer = strconv.AppendInt(o.buffer[:0], int64(number), 10)
 		}
-		if cached.epoch != o.epoch {
-			cached.cell = cell{epoch: o.epoch, key: key, column: o.Batch.AddColumn(spanbatch.Column{Key: o.plan.keyNames[key], Type: valueType})}
-		}
-		cached.number, cached.code = number, o.Batch.AddValue(cached.column, o.buffer)
+		column := o.getOrAddColumn(key, valueType)
+		cached.number, cached.cell = number, cell{key: key, column: column, code: o.Batch.AddValue(column, o.buffer)}
 	}
 	o.setCell(&cached.cell)
 }

@@ -26,9 +26,7 @@ type decodedGroup struct {
 	window  int64
 	omitted totals
 	values  []value
-	// planSlots holds the index in Plan.slots of each slot of the chunk, or -1.
-	planSlots []int
-	cells     [][roleCount]cell // By index in values.
+	cells   []valueCells // By index in values.
 }
 
 func (current *chunk) measureBytes() int {
@@ -52,6 +50,7 @@ type groupScan struct {
 	cursors []*inputCursor
 	// The groups of finished are referenced until releaseChunks, which makes their memory that of later chunks.
 	finished, unused []*chunk
+	planSlots        []int32 // The buffer of openChunk.
 	err              error
 }
 
@@ -126,15 +125,18 @@ func (scan *groupScan) openChunk(decoded *chunk) error {
 	if err := decoded.decoder.open(); err != nil {
 		return err
 	}
-	decoded.window, decoded.values, decoded.planSlots = decoded.decoder.window, decoded.decoder.values, decoded.planSlots[:0]
+	decoded.window, decoded.values, scan.planSlots = decoded.decoder.window, decoded.decoder.values, scan.planSlots[:0]
 	for _, name := range decoded.decoder.slotNames {
 		index, isRead := scan.plan.slotsByName[name]
 		if !isRead {
 			index = -1
 		}
-		decoded.planSlots = append(decoded.planSlots, index)
+		scan.planSlots = append(scan.planSlots, int32(index))
 	}
-	decoded.cells = append(decoded.cells[:0], make([][roleCount]cell, len(decoded.values))...)
+	decoded.cells = slices.Grow(decoded.cells[:0], len(decoded.values))
+	for index := range decoded.values {
+		decoded.cells = append(decoded.cells, valueCells{slotIndex: scan.planSlots[decoded.values[index].slotIndex]})
+	}
 	return nil
 }
 
