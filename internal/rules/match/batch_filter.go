@@ -2,6 +2,9 @@ package match
 
 import (
 	"slices"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
 // selectClasses returns a copy of the positions of the rows in classes, which is valid until the next call.
@@ -56,6 +59,8 @@ func (b *BatchEvaluator) gatherConditionKeys(x *expression, positions []Position
 	switch {
 	case x.durationBounds != nil:
 		return b.gatherDurationKeys(x.durationBounds, positions)
+	case x.opcode == opcodeIsMissing && x.left.opcode == opcodeField && b.program.fields[x.left.field].intrinsic == traceql.IntrinsicParentID:
+		return b.gatherRootKeys(positions)
 	case x.inputs != 0 && !x.readsManyFields:
 		return b.gatherKeys(x.field, positions)
 	}
@@ -71,6 +76,16 @@ func (b *BatchEvaluator) gatherKeys(field int32, positions []Position) keyList {
 	b.rows.yielder.AddWork(rowStepNanos * len(positions))
 	b.rows.gatherKeys(resizeBuffer(&b.keys, len(positions)), field, positions)
 	return keyList{keys: b.keys, keyCount: b.rows.countKeys()}
+}
+
+// gatherRootKeys is gatherKeys for `span:parentID = nil`. The IDs are unique, but only their presence matters.
+func (b *BatchEvaluator) gatherRootKeys(positions []Position) keyList {
+	b.rows.yielder.AddWork(rowStepNanos * len(positions))
+	keys := resizeBuffer(&b.keys, len(positions))
+	for index, position := range positions {
+		keys[index] = valueKey(toInteger(b.rows.getRow(position).ParentSpanID == otlp.SpanID{}))
+	}
+	return keyList{keys: keys, keyCount: 2}
 }
 
 // gatherDurationKeys is gatherKeys for comparisons of the duration with constants. Durations rarely repeat, but all
