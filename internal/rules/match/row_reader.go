@@ -40,6 +40,8 @@ func (r *fieldReader) loadRowField(result *value, field int32) (isLoaded bool) {
 	case definition.intrinsic == traceql.IntrinsicDuration:
 		result.setNumber(traceql.Number{Int: rows.durations[r.position]})
 		return true
+	case definition.intrinsic == traceql.IntrinsicKind && rows.getKind(r.position) < undefinedKind:
+		r.span.Kind = int32(rows.getKind(r.position))
 	case definition.intrinsic == traceql.IntrinsicName:
 		r.span.Name = r.getColumnValue(field)
 	case definition.scope == traceql.ScopeInstrumentation:

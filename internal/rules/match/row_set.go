@@ -127,6 +127,11 @@ func (s *rowSet) getRow(position Position) *spanbatch.Row {
 	return &s.batch.Rows[s.rowIndexes[position]]
 }
 
+// getKind returns the row's kind, or undefinedKind. It does not load the row, which is rarely in the CPU cache.
+func (s *rowSet) getKind(position Position) int {
+	return bits.TrailingZeros32(uint32(s.classes[position])) / (undefinedStatus + 1)
+}
+
 func (s *rowSet) getUniqueKey(position Position) valueKey {
 	return valueKey(1+s.batch.CodeCount()) + valueKey(position)
 }
@@ -249,8 +254,7 @@ func (s *rowSet) computeKey(field int32, position Position) valueKey {
 		}
 		return s.getKey(definition.resourceField, position)
 	case sourceKind: // This field has no codes, so it can use their keys.
-		kind := valueKey(bits.TrailingZeros32(uint32(s.classes[position])) / (undefinedStatus + 1))
-		if kind < min(undefinedKind, s.getUniqueKey(0)) {
+		if kind := valueKey(s.getKind(position)); kind < min(undefinedKind, s.getUniqueKey(0)) {
 			return kind
 		}
 	default:
