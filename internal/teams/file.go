@@ -20,6 +20,9 @@ func Parse(fileName, content string) (*Set, error) {
 		return nil, reader.Err()
 	}
 	nodes := reader.ReadList(root, rootValues, "teams")
+	if node := rootValues["teams"]; node != nil && yamlfile.IsNull(node) { // A truncated file must not remove all teams.
+		reader.ReportErrorf(node.Line, "teams has no value, expected a list; `teams: []` removes all teams")
+	}
 	var teamList []api.Team
 	for _, node := range nodes[:min(len(nodes), maxTeamCount+1)] {
 		values := reader.ReadMapping(node, "a team", "name", "selector", "max_spans_per_second", "raw_budget")

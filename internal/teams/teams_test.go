@@ -108,6 +108,7 @@ func TestOwnershipDependsOnlyOnOverlappingEarlierSelectors(t *testing.T) {
 func TestParseRejectsInvalidFiles(t *testing.T) {
 	const first = "teams:\n- {name: a, selector: '{ resource.a = \"x\" }'}\n"
 	for content, expected := range map[string]string{
+		"teams:":                              "teams has no value",
 		"":                                    "t.yaml:1",
 		first + "- {name: a, selector: '{}'}": `t.yaml:3: duplicate team name "a"`,
 		first + "- {name: b, selector: '{resource.a=\"x\"}'}":                                 "would own no span",

@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/teams"
+	"github.com/spanfold/spanfold/internal/teams/quota"
 	"github.com/spanfold/spanfold/internal/teams/usage"
 )
 
@@ -104,11 +105,15 @@ func (ingester *Ingester) chargeTeams(shares teamShares, result *admission) {
 		return
 	}
 	uptime := ingester.environment.Scheduler.Uptime()
+	// The client of a request with one team's spans retries a refusal, so it needs no credit.
+	isDelayed := len(shares) > 1 && ingester.environment.Scheduler.Now().Unix()-result.newestEndTime >= quota.MinDelaySeconds
 	for _, share := range shares {
 		counts := usage.Counts{Requests: 1}
 		if share.isAdmitted {
-			counts.ReceivedSpans = share.spanCount
-			ingester.Quotas.ChargeSpans(share.team, share.spanCount, uptime)
+			if counts.ReceivedSpans = share.spanCount; isDelayed {
+				counts.DelayedSpans = share.spanCount
+			}
+			ingester.Quotas.ChargeSpans(share.team, counts, uptime)
 		} else {
 			counts.RejectedSpans = share.spanCount
 			result.overQuotaCount += share.spanCount

@@ -14,6 +14,7 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/teams"
+	"github.com/spanfold/spanfold/internal/teams/usage"
 )
 
 // newExhaustedIngester returns the teams team-0 to team-249, of which the first five have used their quotas.
@@ -29,7 +30,7 @@ func newExhaustedIngester(t testing.TB) (*Ingester, *teams.Set) {
 	}
 	ingester := &Ingester{environment: &state.Environment{Scheduler: platform.NewSystemScheduler()}}
 	for index := range 5 {
-		ingester.Quotas.ChargeSpans(&set.List()[index], 1e15, 0)
+		ingester.Quotas.ChargeSpans(&set.List()[index], usage.Counts{ReceivedSpans: 1e15}, 0)
 	}
 	return ingester, set
 }
@@ -84,6 +85,22 @@ func TestRequestWithoutAdmittedSpanIsRefused(t *testing.T) {
 	const expected = `ingest quota exceeded: team "team-0" ` + limit + `team "team-1" ` + limit + `team "team-2" ` + limit + "so do other teams"
 	if _, _, err := ingester.applyQuotas(set, request); !errors.Is(err, otlp.ErrQuotaExceeded) || err.Error() != expected {
 		t.Errorf("the error is %v, expected %s", err, expected)
+	}
+}
+
+func TestOnlyDelayedRequestsOfSeveralTeamsExceedTheBurst(t *testing.T) {
+	for _, test := range []struct {
+		teamCount    int
+		delaySeconds int64
+		expected     bool
+	}{{2, 60, true}, {1, 60, false}, {2, -60, false}} {
+		ingester, set := newExhaustedIngester(t)
+		team, scheduler := &set.List()[9], ingester.environment.Scheduler
+		shares := teamShares{{team, 200 * team.MaxSpansPerSecond, true}, {&noTeam, 1, true}}[:test.teamCount]
+		ingester.chargeTeams(shares, &admission{newestEndTime: scheduler.Now().Unix() - test.delaySeconds})
+		if actual := ingester.Quotas.AdmitSpans(team, 1, 0, nil); actual != test.expected {
+			t.Errorf("with %d teams and a delay of %d s, AdmitSpans returned %t, expected %t", test.teamCount, test.delaySeconds, actual, test.expected)
+		}
 	}
 }
 

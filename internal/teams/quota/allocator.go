@@ -33,7 +33,8 @@ type Allocator struct {
 	nodes  map[string]*nodeState // By ID.
 	// broadcastRatios is the Directive.Ratios that every collector gets.
 	broadcastRatios []byte
-	tickCount       int
+	// tickCount omits the ticks without teams.
+	tickCount, termTickCount int
 	// The current tick began at the uptime tickStart.
 	tickStart, lastExpiry time.Duration
 }
@@ -73,7 +74,7 @@ func (allocator *Allocator) SetTeams(set *teams.Set) {
 		if state == nil {
 			state = &teamState{subscribers: map[*nodeState]time.Duration{}}
 		}
-		state.setLimit(float64(team.MaxSpansPerSecond))
+		state.setLimit(float64(team.MaxSpansPerSecond), allocator.termTickCount < warmupTicks)
 		allocator.states[team.Name] = state
 	}
 }
@@ -108,6 +109,7 @@ func (team *teamState) addRequests(node *nodeState, entry *usage.Entry, uptime t
 	offeredSpans := weight * float64(entry.CountOfferedSpans())
 	team.observed.offeredSpans += offeredSpans
 	team.observed.admittedSpans += weight * float64(entry.ReceivedSpans)
+	team.observed.delayedSpans += weight * float64(entry.DelayedSpans)
 	team.observed.requestCount += weight * float64(entry.Requests)
 	if seenAt, isKnown := team.subscribers[node]; !isKnown || uptime-seenAt > subscriptionDuration {
 		team.unsubscribedSpans += offeredSpans
@@ -117,6 +119,7 @@ func (team *teamState) addRequests(node *nodeState, entry *usage.Entry, uptime t
 
 // FinishTick computes the ratios for the next polls. isRegistered reports whether a node is still in the cluster.
 func (allocator *Allocator) FinishTick(uptime time.Duration, isRegistered func(nodeID string) bool) {
+	allocator.termTickCount++
 	elapsed := uptime - allocator.tickStart
 	if allocator.tickStart = uptime; elapsed > maxSampleDuration || allocator.tickCount == 0 {
 		elapsed = nominalTick

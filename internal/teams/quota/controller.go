@@ -40,13 +40,12 @@ func computeCapacity(limit, spansPerRequest float64) float64 {
 }
 
 // sample is what all collectors have reported about one team in one tick.
-type sample struct{ offeredSpans, admittedSpans, requestCount float64 }
+type sample struct{ offeredSpans, admittedSpans, delayedSpans, requestCount float64 }
 
 // controller computes the admission ratio of one team.
 type controller struct {
 	limit float64 // Spans per second.
-	// level is the admitted spans that limit has not drained.
-	level float64
+	leakyBucket
 	// isLimited is true from an overflow until level is 0.
 	isLimited bool
 	// An excess is forgiven until the uptime onsetEnd. forgivenSpans drains at maxForgivenShare of limit.
@@ -57,9 +56,13 @@ type controller struct {
 }
 
 // setLimit starts anew after a change of the quota, so that a debt under the previous one causes no refusal.
-func (team *controller) setLimit(limit float64) {
+// Only a new coordinator, which may follow an outage, starts with credit.
+func (team *controller) setLimit(limit float64, isNewCoordinator bool) {
 	if limit != team.limit {
 		team.limit, team.level, team.isLimited, team.forgivenSpans = limit, 0, false, 0
+		if !isNewCoordinator {
+			team.usedCredit = maxCreditSeconds * limit
+		}
 	}
 }
 
@@ -73,7 +76,7 @@ func (team *controller) advance(uptime time.Duration, seconds float64, observed 
 	spansPerRequest := team.offeredSpans / max(team.requestCount, math.SmallestNonzeroFloat64)
 	capacity := computeCapacity(team.limit, spansPerRequest)
 
-	team.level = max(team.level+observed.admittedSpans-team.limit*seconds, 0)
+	team.advanceLevel(team.limit, seconds, observed.admittedSpans, observed.delayedSpans)
 	team.forgivenSpans = max(team.forgivenSpans-maxForgivenShare*team.limit*seconds, 0)
 	if !team.isLimited && team.level > capacity {
 		team.isLimited = true
@@ -88,6 +91,7 @@ func (team *controller) advance(uptime time.Duration, seconds float64, observed 
 	if team.isLimited = team.isLimited && team.level > 0; !team.isLimited {
 		return 1
 	}
+	team.usedCredit = maxCreditSeconds * team.limit
 	targetRate := team.limit + (capacity-team.level)/correctionSeconds
 	if targetRate <= 0 {
 		return 0
@@ -105,6 +109,7 @@ func (team *controller) advance(uptime time.Duration, seconds float64, observed 
 func (team *controller) resumeLimit(uptime time.Duration, observed sample) {
 	if !team.isLimited {
 		team.isLimited, team.onsetEnd = true, uptime+onsetDuration
+		team.usedCredit = maxCreditSeconds * team.limit
 		team.level = computeCapacity(team.limit, observed.offeredSpans/observed.requestCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/teams/usage"
 )
 
 // maxRatioAge is how long a collector without a coordinator applies its latest ratios. The traffic may have changed since.
@@ -24,8 +25,8 @@ type Gate struct {
 
 // localBucket had level spans at the uptime updatedAt, and drains limit spans per second.
 type localBucket struct {
-	limit     int64
-	level     float64
+	limit int64
+	leakyBucket
 	updatedAt time.Duration
 }
 
@@ -53,11 +54,11 @@ func (gate *Gate) AdmitSpans(team *api.Team, spanCount int64, uptime time.Durati
 }
 
 // ChargeSpans records admitted spans once they are acknowledged, so a request that fails uses no quota.
-func (gate *Gate) ChargeSpans(team *api.Team, spanCount int64, uptime time.Duration) {
+func (gate *Gate) ChargeSpans(team *api.Team, counts usage.Counts, uptime time.Duration) {
 	if team.MaxSpansPerSecond != 0 {
 		gate.mutex.Lock()
 		defer gate.mutex.Unlock()
-		gate.drainBucket(team, uptime).level += float64(spanCount)
+		gate.drainBucket(team, uptime).advanceLevel(float64(team.MaxSpansPerSecond), 0, float64(counts.ReceivedSpans), float64(counts.DelayedSpans))
 	}
 }
 
@@ -72,7 +73,8 @@ func (gate *Gate) drainBucket(team *api.Team, uptime time.Duration) *localBucket
 		gate.buckets[team.Name] = bucket
 	}
 	if uptime > bucket.updatedAt {
-		bucket.level, bucket.updatedAt = max(bucket.level-float64(bucket.limit)*(uptime-bucket.updatedAt).Seconds(), 0), uptime
+		bucket.advanceLevel(float64(bucket.limit), (uptime - bucket.updatedAt).Seconds(), 0, 0)
+		bucket.updatedAt = uptime
 	}
 	return bucket
 }

@@ -22,6 +22,8 @@ type simulatedCollector struct {
 	id    string
 	gate  Gate
 	meter usage.Meter
+
+	receivesDelayedSpans bool
 }
 
 // scenario is the traffic of one team. A zero field selects the default that its comment names.
@@ -41,6 +43,8 @@ type scenario struct {
 	replacesCoordinator    bool
 	// lossRatio is the share of the answers to polls that are lost.
 	lossRatio float64
+	// The requests from the second delayStart to delayEnd are delayed.
+	delayStart, delayEnd int
 }
 
 // history has one element for each second.
@@ -83,8 +87,12 @@ func (collector *simulatedCollector) submitRequest(team *api.Team, spanCount int
 		collector.meter.Add(team.Name, usage.Counts{RefusedSpans: spanCount, Requests: 1})
 		return false
 	}
-	collector.gate.ChargeSpans(team, spanCount, uptime)
-	collector.meter.Add(team.Name, usage.Counts{ReceivedSpans: spanCount, Requests: 1})
+	counts := usage.Counts{ReceivedSpans: spanCount, Requests: 1}
+	if collector.receivesDelayedSpans {
+		counts.DelayedSpans = spanCount
+	}
+	collector.gate.ChargeSpans(team, counts, uptime)
+	collector.meter.Add(team.Name, counts)
 	return true
 }
 
@@ -131,6 +139,7 @@ func (traffic scenario) run(t *testing.T, seed uint64, secondCount int) history 
 			if traffic.selectCollector != nil {
 				index = traffic.selectCollector(uptime.Seconds(), random)
 			}
+			collectors[index].receivesDelayedSpans = second >= traffic.delayStart && second < traffic.delayEnd
 			if collectors[index].submitRequest(&set.List()[0], traffic.spansPerRequest, uptime, random) {
 				if result.admitted[second] += traffic.spansPerRequest; traffic.blockingClientCount > 0 {
 					attemptsByStep[step+3] = append(attemptsByStep[step+3], 0)
@@ -239,6 +248,42 @@ func TestTeamWithinItsQuotaIsNotRefused(t *testing.T) {
 				t.Errorf("%s, seed %d: %d spans are refused, with %d bytes of ratios, expected none", name, seed, sumSeconds(result.refused), result.directiveBytes)
 			}
 		}
+	}
+}
+
+func TestQueueOfGatewayIsAdmittedAfterOutage(t *testing.T) {
+	getLoad := func(seconds float64) float64 { // The spans of 100 s to 220 s arrive within 4 s.
+		switch {
+		case seconds >= 100 && seconds < 220:
+			return 0
+		case seconds >= 220 && seconds < 224:
+			return 0.8 * 31
+		}
+		return 0.8
+	}
+	for _, coordinatorOutageEnd := range []int{0, 220} {
+		traffic := scenario{
+			limit: 10_000, spansPerRequest: 100, collectorCount: 3, getLoad: getLoad, delayStart: 220, delayEnd: 224,
+			outageStart: 100, outageEnd: coordinatorOutageEnd, replacesCoordinator: true,
+		}
+		if actual := sumSeconds(traffic.run(t, 1, 300).refused); actual > 0 {
+			t.Errorf("outageEnd=%d: %d spans are refused, expected 0", coordinatorOutageEnd, actual)
+		}
+	}
+}
+
+func TestDelayedSpansExceedTheQuotaOnlyByTheCredit(t *testing.T) {
+	const limit, secondCount = 1000, 900
+	traffic := scenario{
+		limit: limit, spansPerRequest: 50, collectorCount: 30, getLoad: setConstantLoad(4), delayEnd: secondCount,
+		outageStart: 400, outageEnd: 408, replacesCoordinator: true,
+	}
+	admitted := traffic.run(t, 1, secondCount).admitted
+	if actual, maxCount := sumSeconds(admitted), int64(limit*(secondCount+maxCreditSeconds+20)); actual > maxCount {
+		t.Errorf("%d spans are admitted, expected at most %d", actual, maxCount)
+	}
+	if ratio := float64(sumSeconds(admitted[390:450])) / (60 * limit); math.Abs(ratio-1) > 0.1 {
+		t.Errorf("the minute of the failover admits %.2f of the quota, expected 0.9 to 1.1", ratio)
 	}
 }
 

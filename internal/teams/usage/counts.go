@@ -6,11 +6,13 @@ package usage
 type Counts struct {
 	// ReceivedSpans were in acknowledged requests. They include retried copies, and invalid and out-of-window spans.
 	ReceivedSpans int64 `json:"received_spans,omitempty"`
+	// DelayedSpans is the part of ReceivedSpans from delayed requests that had several teams' spans.
+	DelayedSpans int64 `json:"delayed_spans,omitempty"`
 	// RefusedSpans got a retryable error for the team's quota. Each attempt counts.
 	RefusedSpans int64 `json:"refused_spans,omitempty"`
 	// RejectedSpans were removed for the quota from requests whose other spans were accepted.
 	RejectedSpans int64 `json:"rejected_spans,omitempty"`
-	// Requests counts the requests with spans of the three kinds above.
+	// Requests counts the requests with received, refused or rejected spans.
 	Requests int64 `json:"requests,omitempty"`
 	// StoredSpans went to trace blocks. StoredBytes is their size before compression, and StoredWeight estimates that after
 	// it, in a unit that only compares teams.
@@ -22,10 +24,10 @@ type Counts struct {
 }
 
 // listFields returns the fields in the order of a report.
-func (counts *Counts) listFields() [8]*int64 {
+func (counts *Counts) listFields() [9]*int64 {
 	return [...]*int64{
 		&counts.ReceivedSpans, &counts.RefusedSpans, &counts.RejectedSpans, &counts.Requests,
-		&counts.StoredSpans, &counts.StoredBytes, &counts.StoredWeight, &counts.BlockBytes,
+		&counts.StoredSpans, &counts.StoredBytes, &counts.StoredWeight, &counts.BlockBytes, &counts.DelayedSpans,
 	}
 }
 

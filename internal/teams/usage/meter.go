@@ -77,18 +77,17 @@ func (meter *Meter) BuildReport(acknowledgedSequence int64, uptime time.Duration
 	return report
 }
 
-// closeBatch requires mutex. An entry is a name, a byte with a bit for each nonzero count, and those counts.
+// closeBatch requires mutex. An entry is a name, a uvarint with a bit for each nonzero count, and those counts.
 func (meter *Meter) closeBatch(uptime time.Duration) {
 	var entries []byte
 	for _, team := range slices.Sorted(maps.Keys(meter.open)) {
-		entries = append(codec.AppendBytes(entries, []byte(team)), 0)
-		maskIndex := len(entries) - 1
+		mask, values := uint64(0), make([]byte, 0, 64)
 		for index, field := range meter.open[team].listFields() {
 			if *field != 0 {
-				entries[maskIndex] |= 1 << index
-				entries = binary.AppendVarint(entries, *field)
+				mask, values = mask|1<<index, binary.AppendVarint(values, *field)
 			}
 		}
+		entries = append(binary.AppendUvarint(codec.AppendBytes(entries, []byte(team)), mask), values...)
 	}
 	clear(meter.open)
 	meter.lastSequence++
@@ -118,7 +117,7 @@ func ReadReport(report []byte, lastSequence int64, visit func(*Entry)) int64 {
 		}
 		for sequence > lastSequence && entries.HasMore() {
 			entry.Team, entry.Counts = entries.ReadBytes(), Counts{}
-			mask := entries.ReadUint8()
+			mask := entries.ReadUvarint()
 			for index, field := range entry.listFields() {
 				if mask&(1<<index) != 0 {
 					*field = entries.ReadVarint()
