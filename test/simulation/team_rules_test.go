@@ -221,7 +221,7 @@ func TestOverflowsStayWithinRawBudgetAndStopNoRule(t *testing.T) {
 		}
 		countsByRule := map[string]uint64{}
 		cluster.failures = append(cluster.failures, cluster.getQueryService().StreamResults(context.Background(), api.ResultQuery{}, func(result api.Result) error {
-			countsByRule[result.Rule] += uint64(result.Count)
+			countsByRule[result.Rule] += result.Count
 			return nil
 		}))
 		for _, name := range []string{"small", "large0", "large4"} {
