@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/url"
 	"runtime"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
@@ -75,7 +78,7 @@ func buildBlock(template []byte, ageHours, partition int) (block []byte, ids []o
 	if err != nil {
 		return nil, nil, err
 	}
-	block, err = blocktest.BuildBlock(batch)
+	block, err = blocktest.BuildSampledBlock(batch, 0.03)
 	return block, ids, err
 }
 
@@ -145,6 +148,30 @@ func BenchmarkQueries(b *testing.B) {
 	}
 	measureRequests("tag names", func(b *testing.B) { source.fetchMember(b, "/api/v2/search/tags?"+lastHour, "scopes") })
 	measureRequests("service names", func(b *testing.B) { source.listTagValues(b, "resource.service.name", lastHour) })
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) { // Metrics end at the first stored flush.
+		var response api.MetricsResponse
+		if source.fetchJSON(b, "/api/metrics/query?q="+url.QueryEscape("{} | rate()")+lastHour, &response); len(response.Series) > 0 && response.Series[0].Value > 0 {
+			break
+		} else if time.Now().After(deadline) {
+			b.Fatalf("the metrics are %+v, expected a positive rate", response)
+		}
+	}
+	// Each of these reads -spans-per-hour stored spans.
+	for _, scan := range [][3]string{
+		{"scan/rate", "metrics/query_range", `{} | rate()`},
+		{"scan/errors by service", "metrics/query_range", `{ status = error } | rate() by (resource.service.name)`},
+		{"scan/histogram", "metrics/query_range", `{} | histogram_over_time(duration)`},
+		{"scan/quantile", "metrics/query_range", `{} | quantile_over_time(duration, .5, .99)`},
+		{"scan/quantile by service", "metrics/query_range", `{ kind = server } | quantile_over_time(duration, .99) by (resource.service.name)`},
+		{"scan/compare", "metrics/query_range", `{ nestedSetParent < 0 } | compare({ status = error })`},
+		{"scan/filter", "metrics/query_range", `{ kind = server } | rate()`},
+		{"scan/structure", "search", `{ kind = server } > { kind = server } | count() > 1000`},
+	} {
+		measureRequests(scan[0], func(b *testing.B) {
+			response := source.sendRequest(b, fmt.Sprintf("/api/%s?step=60s&q=%s%s", scan[1], url.QueryEscape(scan[2]), lastHour), "application/json")
+			checkEqual(b, "status", response.statusCode, http.StatusOK)
+		})
+	}
 }
 
 func measureCPUTime(b *testing.B, cluster *localcluster.Cluster) (total time.Duration) {
