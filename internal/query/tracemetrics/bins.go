@@ -3,6 +3,7 @@ package tracemetrics
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // The values of quantiles are exact until a table has too many. Then their mantissas are cut to 6 bits, which errs by
@@ -21,8 +22,9 @@ type bin struct {
 
 // binTable is a hash table with open addressing, because a span's update must take only a few nanoseconds.
 type binTable struct {
-	bins  []bin
-	slots []int32 // Indexes in bins plus 1. Its length is a power of two.
+	bins []bin
+	// slots have a hash in the high 32 bits, and an index in bins plus 1. So only a hit reads bins, which outgrow the caches.
+	slots []uint64 // Its length is a power of two.
 	// droppedBits is the number of low bits that are 0 in each bin.Bits.
 	droppedBits   uint8
 	hasNumbers    bool
@@ -30,7 +32,7 @@ type binTable struct {
 }
 
 func newBinTable(hasNumbers, mayBeExact bool) binTable {
-	table := binTable{slots: make([]int32, 16), hasNumbers: hasNumbers, maxExactCount: maxBinCount}
+	table := binTable{slots: make([]uint64, 16), hasNumbers: hasNumbers, maxExactCount: maxBinCount}
 	if hasNumbers && !mayBeExact {
 		table.maxExactCount = maxEstimatedBinCount
 	}
@@ -58,13 +60,39 @@ func (table *binTable) findRange(target bin) (lowest, highest float64) {
 	return lowest, highest
 }
 
-func (table *binTable) findSlot(target *bin) *int32 {
+func (table *binTable) findSlot(target *bin) (slot *uint64, hash uint64) {
 	high, low := bits.Mul64(target.Bits^0xa0761d6478bd642f, target.Cell^0xe7037ed1a0b428db)
-	for hash := (high ^ low) * 0x9e3779b97f4a7c15 >> 32; ; hash++ {
-		slot := &table.slots[hash&uint64(len(table.slots)-1)]
-		if *slot == 0 || table.bins[*slot-1].Bits == target.Bits && table.bins[*slot-1].Cell == target.Cell {
-			return slot
+	hash = (high ^ low) * 0x9e3779b97f4a7c15 >> 32
+	for position := hash; ; position++ {
+		if slot = &table.slots[position&uint64(len(table.slots)-1)]; *slot == 0 {
+			return slot, hash
 		}
+		if *slot>>32 == hash {
+			if stored := &table.bins[uint32(*slot)-1]; stored.Bits == target.Bits && stored.Cell == target.Cell {
+				return slot, hash
+			}
+		}
+	}
+}
+
+// reserveBins makes room for binCount bins in total.
+func (table *binTable) reserveBins(binCount int) {
+	if 2*binCount <= len(table.slots) {
+		return
+	}
+	previous := table.slots
+	table.slots = make([]uint64, 1<<bits.Len(uint(2*binCount-1)))
+	table.bins = slices.Grow(table.bins, len(table.slots)/2+1-len(table.bins))
+	mask := uint64(len(table.slots) - 1)
+	for _, slot := range previous {
+		if slot == 0 {
+			continue
+		}
+		position := slot >> 32 & mask
+		for table.slots[position] != 0 {
+			position = (position + 1) & mask
+		}
+		table.slots[position] = slot
 	}
 }
 
@@ -79,39 +107,31 @@ func (table *binTable) addBin(added bin) bool {
 	for table.hasNumbers && len(table.bins) > maxBinCount && table.droppedBits < maxDroppedBits {
 		table.roundValues(table.droppedBits + 1)
 	}
-	if 2*len(table.bins) > len(table.slots) {
-		table.slots = make([]int32, 2*len(table.slots))
-		table.reinsertBins()
-	}
+	table.reserveBins(len(table.bins))
 	return len(table.bins) <= maxBinCount
 }
 
 func (table *binTable) insertBin(added bin) (isNew bool) {
 	added.Bits &^= 1<<table.droppedBits - 1
-	slot := table.findSlot(&added)
+	slot, hash := table.findSlot(&added)
 	if *slot == 0 {
 		table.bins = append(table.bins, added)
-		*slot = int32(len(table.bins))
+		*slot = hash<<32 | uint64(len(table.bins))
 		return true
 	}
-	target := &table.bins[*slot-1]
+	target := &table.bins[uint32(*slot)-1]
 	target.Weight, target.SampledWeight = target.Weight+added.Weight, target.SampledWeight+added.SampledWeight
 	return false
 }
 
 // roundValues raises droppedBits.
 func (table *binTable) roundValues(droppedBits uint8) {
-	if droppedBits > table.droppedBits {
-		table.droppedBits = droppedBits
-		clear(table.slots)
-		table.reinsertBins()
+	if droppedBits <= table.droppedBits {
+		return
 	}
-}
-
-// reinsertBins requires empty slots.
-func (table *binTable) reinsertBins() {
 	previous := table.bins
-	table.bins = table.bins[:0]
+	table.droppedBits, table.bins = droppedBits, table.bins[:0]
+	clear(table.slots)
 	for _, moved := range previous {
 		table.insertBin(moved)
 	}

@@ -40,6 +40,8 @@ type comparisonState struct {
 	valueSets     map[string]*ValueSet
 	valueSetBytes int
 	pendingSets   []*ValueSet
+	// totalNumber is the group of the empty key plus 1, or 0.
+	totalNumber Group
 	// mark is the last value that a comparedAttribute.mark has taken.
 	mark int
 	key  []byte
@@ -124,8 +126,11 @@ func (tally *Tally) FindOmittedSet(prefix []byte) *ValueSet {
 
 // AddValues is AddSpan for compare(). sets have the attributes of the span, and may be nil.
 func (tally *Tally) AddValues(sets []*ValueSet, span *Span) {
-	tally.addValue(makeCellKey(tally.InternGroup(nil), span.Step, 0), 0, span)
 	state, sampledWeight := &tally.comparison, span.getSampledWeight()
+	if state.totalNumber == 0 {
+		state.totalNumber = tally.InternGroup(nil) + 1
+	}
+	tally.addValue(makeCellKey(state.totalNumber-1, span.Step, 0), 0, span)
 	state.mark++
 	for _, set := range sets {
 		if set == nil || set.attribute != nil && set.attribute.mark == state.mark {

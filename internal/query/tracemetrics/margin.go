@@ -78,15 +78,18 @@ func (total *Moments) estimateAverage(least dispersion) Point {
 
 // sortBins returns the ascending bins of each cell. The table is then unusable.
 func (tally *Tally) sortBins() [][]bin {
-	bins, byCell := tally.bins.bins, make([][]bin, len(tally.cells))
-	slices.SortFunc(bins, func(left, right bin) int {
-		return cmp.Or(cmp.Compare(left.Cell, right.Cell), cmp.Compare(left.Bits, right.Bits))
-	})
-	for start, end := 0, 0; start < len(bins); start = end {
-		for end < len(bins) && bins[end].Cell == bins[start].Cell {
-			end++
-		}
-		byCell[bins[start].Cell] = bins[start:end]
+	counts, byCell, sorted := make([]int, len(tally.cells)), make([][]bin, len(tally.cells)), make([]bin, len(tally.bins.bins))
+	for _, counted := range tally.bins.bins {
+		counts[counted.Cell]++
+	}
+	for index, count := range counts {
+		byCell[index], sorted = sorted[:0:count], sorted[count:]
+	}
+	for _, moved := range tally.bins.bins {
+		byCell[moved.Cell] = append(byCell[moved.Cell], moved)
+	}
+	for _, bins := range byCell {
+		slices.SortFunc(bins, func(left, right bin) int { return cmp.Compare(left.Bits, right.Bits) })
 	}
 	return byCell
 }

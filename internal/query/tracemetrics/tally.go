@@ -271,6 +271,7 @@ func (tally *Tally) AddTally(other *Tally) {
 		target.offerExemplar(source.Max, source.ExemplarEndNanos, &source.ExemplarID)
 	}
 	tally.bins.roundValues(other.bins.droppedBits)
+	tally.bins.reserveBins(len(other.bins.bins))
 	for _, added := range other.bins.bins {
 		added.Cell = uint64(cellIndexes[added.Cell])
 		tally.addBin(added)
