@@ -16,8 +16,8 @@ type Condition struct {
 	Value    ValueHash // Of OperatorEqual.
 	// Filter, unless nil, is true for the span, and reads only Key. Key is then KeyName or a span attribute.
 	Filter traceql.Expression
-	// RequiredText occurs in a string value of Key.
-	RequiredText     []byte
+	// RequiredTexts all occur in one string value of Key.
+	RequiredTexts    [][]byte
 	MinDurationNanos uint64       // Of OperatorDuration.
 	TraceID          otlp.TraceID // Of OperatorTraceID.
 }
@@ -25,7 +25,7 @@ type Condition struct {
 // Operator is the type of a Condition.
 type Operator uint8
 
-// The operators. Filter and RequiredText apply to OperatorEqual and OperatorPresent.
+// The operators. Filter and RequiredTexts apply to OperatorEqual and OperatorPresent.
 const (
 	OperatorTrue Operator = iota
 	OperatorAnd

@@ -130,7 +130,7 @@ func checkChangedBlock(t *testing.T, block []byte, offset int, mask []byte) (has
 	table := openBlocks(t, changed)[0]
 	condition := &Condition{Operator: OperatorOr, Operands: []Condition{
 		{Operator: OperatorEqual, Key: KeyServiceName}, {Operator: OperatorDuration, MinDurationNanos: 1},
-		{Operator: OperatorPresent, Key: Key{NamespaceSpan, "key1"}, RequiredText: []byte("1")}, {Operator: OperatorPresent, Key: KeyKind},
+		{Operator: OperatorPresent, Key: Key{NamespaceSpan, "key1"}, RequiredTexts: [][]byte{[]byte("1")}}, {Operator: OperatorPresent, Key: KeyKind},
 	}}
 	selection, scanError := SelectGroups(table, condition, 0, nil)
 	if scanError == nil {

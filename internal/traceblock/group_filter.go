@@ -15,8 +15,21 @@ import (
 type valueTest struct {
 	test              func(*otlp.Span) bool
 	dictionaryResults []cachedResult[bool]
-	span              otlp.Span
-	field             []byte
+	// absentIndex is that of the last of Condition.RequiredTexts that was absent, which is probably the rarest.
+	absentIndex int
+	span        otlp.Span
+	field       []byte
+}
+
+// hasRequiredTexts requires node.values.
+func (node *conditionNode) hasRequiredTexts(data []byte) bool {
+	for offset := range node.RequiredTexts {
+		if index := (node.values.absentIndex + offset) % len(node.RequiredTexts); !bytes.Contains(data, node.RequiredTexts[index]) {
+			node.values.absentIndex = index
+			return false
+		}
+	}
+	return true
 }
 
 // fixedColumnsByNamespace and fixedColumnsByKey name the column whose bytes contain a key's strings.
@@ -62,7 +75,7 @@ func (scan *groupScan) mayMatchValues(node *conditionNode, group uint32) bool {
 	if !isStored {
 		fixedColumn, isStored = fixedColumnsByNamespace[node.Key.Namespace]
 	}
-	if !isStored || node.Filter == nil && len(node.RequiredText) == 0 || scan.mayMatchColumn(node, int(fixedColumn)) {
+	if !isStored || node.Filter == nil && len(node.RequiredTexts) == 0 || scan.mayMatchColumn(node, int(fixedColumn)) {
 		return true
 	}
 	columns := scan.reader.columns
@@ -83,8 +96,8 @@ func (scan *groupScan) mayMatchColumn(node *conditionNode, columnIndex int) bool
 	if node.values == nil {
 		node.values = new(valueTest)
 	}
-	mayMatchLiteral := len(node.RequiredText) == 0 ||
-		bytes.Contains(reader.frames.readStream(reader.getStreamIndex(literalStreams, columnIndex)), node.RequiredText)
+	mayMatchLiteral := len(node.RequiredTexts) == 0 ||
+		node.hasRequiredTexts(reader.frames.readStream(reader.getStreamIndex(literalStreams, columnIndex)))
 	for entryIndex := column.firstEntry; entryIndex < column.endEntry; entryIndex++ {
 		var result *cachedResult[bool]
 		if entry := &reader.entries[entryIndex]; !entry.isLiteral() {
@@ -114,7 +127,7 @@ func (scan *groupScan) mayMatchColumn(node *conditionNode, columnIndex int) bool
 func (scan *groupScan) mayMatchValue(node *conditionNode, columnIndex int, value []byte) bool {
 	state := node.values
 	switch {
-	case !bytes.Contains(value, node.RequiredText):
+	case !node.hasRequiredTexts(value):
 		return false
 	case node.Filter == nil || columnIndex == int(spanbatch.ColumnRawAttributes):
 		return true

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"math"
 	"regexp/syntax"
 	"slices"
@@ -130,19 +131,17 @@ func planKeyComparison(comparison traceql.Binary, key traceblock.Key, literal tr
 	case isEqual && literal.Type == traceql.TypeString:
 		condition.Operator, condition.Value = traceblock.OperatorEqual, traceblock.HashText([]byte(literal.Text))
 		if _, isDecimal := traceql.ParseDecimal([]byte(literal.Text)); !isDecimal {
-			condition.RequiredText = []byte(literal.Text)
+			condition.RequiredTexts = [][]byte{[]byte(literal.Text)}
 		}
 	case isEqual && literal.Type != traceql.TypeNil:
 		condition.Operator, condition.Value = traceblock.OperatorEqual, traceblock.HashNumber(literal.Number)
 	case comparison.Operator == traceql.OperatorMatch:
 		compiled, prefix := comparison.Pattern.Compile()
-		if condition.RequiredText = compiled.RequiredText(); len(prefix) > len(condition.RequiredText) {
-			condition.RequiredText = []byte(prefix)
-		}
 		tree, err := syntax.Parse(comparison.Pattern.String(), syntax.Perl)
 		if err != nil {
 			break
 		}
+		condition.RequiredTexts = selectRequiredTexts(append(listRequiredTexts(tree), string(compiled.RequiredText()), prefix))
 		var alternatives []traceblock.Condition
 		for _, text := range listAlternatives(tree) {
 			value := traceblock.HashText([]byte(text))
@@ -163,6 +162,33 @@ func planDuration(operator traceql.Operator, literal traceql.Literal) traceblock
 		return traceblock.Condition{Operator: traceblock.OperatorDuration, MinDurationNanos: uint64(min(nanos, math.MaxInt64/2))}
 	}
 	return traceblock.Condition{}
+}
+
+// listRequiredTexts returns texts that occur in every string that tree matches.
+func listRequiredTexts(tree *syntax.Regexp) (texts []string) {
+	switch tree.Op {
+	case syntax.OpLiteral:
+		return listAlternatives(tree)
+	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
+		for _, subtree := range tree.Sub {
+			texts = append(texts, listRequiredTexts(subtree)...)
+		}
+	default:
+	}
+	return texts
+}
+
+// selectRequiredTexts returns the longest few of texts that are not part of another. It overwrites texts.
+func selectRequiredTexts(texts []string) (selected [][]byte) {
+	const maxCount = 4
+	slices.SortStableFunc(texts, func(left, right string) int { return len(right) - len(left) })
+	for _, text := range texts {
+		containsText := func(longer []byte) bool { return bytes.Contains(longer, []byte(text)) }
+		if text != "" && len(selected) < maxCount && !slices.ContainsFunc(selected, containsText) {
+			selected = append(selected, []byte(text))
+		}
+	}
+	return selected
 }
 
 // listAlternatives returns a superset of the strings that tree matches, or nil above maxAlternativeCount.
