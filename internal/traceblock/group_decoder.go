@@ -252,7 +252,7 @@ func (decoder *groupDecoder) decodeClasses(encoded []byte) error {
 		}
 		row, class := &decoder.rows[position], &decoder.classes[classIndex]
 		row.position, row.classIndex, row.shapeIndex = uint16(position), uint16(classIndex), uint16(class.shapeIndex)
-		row.headers[scopeDictionary] = class.scopeIndex
+		row.headers[scopeDictionary], row.firstEntry = class.scopeIndex, 0
 	}
 	return nil
 }
@@ -273,16 +273,24 @@ func (decoder *groupDecoder) decodeResources() error {
 
 func (decoder *groupDecoder) decodeKeeps() error {
 	keeps := keepDecoder{encoded: decoder.frames.readStream(keepStream)}
+	var keep annotation
 	for position := range decoder.rows {
-		if err := keeps.readKeep(&decoder.rows[position].annotation); err != nil {
+		if position > 0 && keeps.offset < len(keeps.encoded) && keeps.encoded[keeps.offset] == byte(keep.reason) {
+			keeps.offset++ // Without flags, it equals the previous keep.
+		} else if err := keeps.readKeep(&keep); err != nil {
 			return err
 		}
+		row := &decoder.rows[position]
+		row.reason, row.windowStart, row.sampleRatio = keep.reason, keep.windowStart, keep.sampleRatio
 	}
 	return nil
 }
 
 // decodeTokens makes getEntries valid for the first rowCount rows. Each row's tokens refer to earlier rows.
 func (decoder *groupDecoder) decodeTokens(rowCount int) error {
+	if len(decoder.shapeColumns) == 0 {
+		decoder.tokenizedRowCount = len(decoder.rows) // decodeClasses has set each firstEntry.
+	}
 	for ; decoder.tokenizedRowCount < rowCount; decoder.tokenizedRowCount++ {
 		row := &decoder.rows[decoder.tokenizedRowCount]
 		row.firstEntry = uint32(len(decoder.rowEntries))

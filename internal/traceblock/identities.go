@@ -100,14 +100,20 @@ func (decoder *groupDecoder) decodeTimes() error {
 	if len(widths) != len(decoder.rows) {
 		return codec.ErrTruncated
 	}
-	rows, offset, start := decoder.rows, 0, uint64(0)
+	const maxReadBytes = 15 + 8
+	rows, offset, start := decoder.rows[:len(widths)], 0, uint64(0)
 	for position, width := range widths {
+		var startWord, durationWord uint64
 		startWidth, durationWidth := width&0xf, width>>4
-		start += uint64(protowire.DecodeZigZag(trimWord(loadWord(times, offset), startWidth)))
-		offset += int(startWidth)
-		rows[position].startUnixNanos = start
-		rows[position].endUnixNanos = start + trimWord(loadWord(times, offset), durationWidth)
-		offset += int(durationWidth)
+		if offset+maxReadBytes <= len(times) {
+			next := (*[maxReadBytes]byte)(times[offset:])
+			startWord, durationWord = binary.LittleEndian.Uint64(next[:]), binary.LittleEndian.Uint64(next[startWidth:][:8])
+		} else {
+			startWord, durationWord = loadWord(times, offset), loadWord(times, offset+int(startWidth))
+		}
+		start += uint64(protowire.DecodeZigZag(startWord & masksByWidth[startWidth]))
+		rows[position].startUnixNanos, rows[position].endUnixNanos = start, start+durationWord&masksByWidth[durationWidth]
+		offset += int(startWidth + durationWidth)
 	}
 	if offset != len(times) {
 		return codec.ErrTruncated

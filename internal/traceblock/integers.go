@@ -12,6 +12,13 @@ import (
 // one is truncated.
 func decodeUvarints(values *[]uint32, data []byte) bool {
 	decoded := slices.Grow((*values)[:0], len(data))[:len(data)]
+	if hasOnlySingleBytes(data) { // This loop has no dependency between its iterations.
+		for index, next := range data {
+			decoded[index] = uint32(next)
+		}
+		*values = decoded
+		return true
+	}
 	var count, value, shift uint32
 	for _, next := range data {
 		value |= uint32(next&0x7f) << (shift & 31)
@@ -21,6 +28,15 @@ func decodeUvarints(values *[]uint32, data []byte) bool {
 	}
 	*values = decoded[:count]
 	return len(data) == 0 || data[len(data)-1] < 0x80
+}
+
+func hasOnlySingleBytes(uvarints []byte) bool {
+	for offset := 0; offset < len(uvarints); offset += 8 {
+		if loadWord(uvarints, offset)&0x8080808080808080 != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // loadWord reads 8 little-endian bytes, which are zeros beyond the end of data.
@@ -40,5 +56,10 @@ func appendTrimmed(buffer []byte, value uint64) (extended []byte, width byte) {
 	return binary.LittleEndian.AppendUint64(buffer, value)[:len(buffer)+byteCount], byte(byteCount)
 }
 
-// trimWord returns the low width bytes of word.
-func trimWord(word uint64, width byte) uint64 { return word & (1<<(8*width) - 1) }
+// masksByWidth selects the low bytes of a word.
+var masksByWidth = func() (masks [16]uint64) {
+	for width := range masks {
+		masks[width] = 1<<(8*width) - 1
+	}
+	return masks
+}()

@@ -133,12 +133,15 @@ func (scan *groupScan) visitGroups(groups []int, visit func(*Cursor) error) erro
 	})
 }
 
+// testsRows reports whether isRowNeeded can be false.
+func (scan *groupScan) testsRows() bool { return scan.times != AllTimes || !scan.root.resources.isAll }
+
 // openIfNeeded decodes a row group in steps, and stops after the first that shows that it has no match.
 func (scan *groupScan) openIfNeeded(group int, key, value []byte) (isNeeded bool, err error) {
 	if scan.isGroupOutsideTimes(group) {
 		return false, nil
 	}
-	reader, testsRows := scan.reader, scan.times != AllTimes || !scan.root.resources.isAll
+	reader, testsRows := scan.reader, scan.testsRows()
 	err = reader.openFrames(value, scan.Projection)
 	if err == nil && testsRows {
 		if err = reader.decodeTimesAndResources(); err == nil && !scan.hasNeededRow() {
@@ -163,8 +166,9 @@ func (scan *groupScan) openIfNeeded(group int, key, value []byte) (isNeeded bool
 func (scan *groupScan) visitRows(visit func(*Cursor) error) (err error) {
 	cursor, rows := scan.cursor, scan.reader.rows
 	cursor.groupNumber++
+	needsAll := !scan.testsRows()
 	for position := 0; position < len(rows) && err == nil; position++ {
-		if row := &rows[position]; scan.isRowNeeded(row) {
+		if row := &rows[position]; needsAll || scan.isRowNeeded(row) {
 			cursor.moveToRow(row)
 			err = visit(cursor)
 		}

@@ -140,7 +140,13 @@ func SelectByFilter(readers []*Reader, key []byte) []*Reader {
 		}
 	}
 	runtime.KeepAlive(loadedBits)
-	return slices.DeleteFunc(readers, func(reader *Reader) bool { return !reader.mayContainHash(keyHash) })
+	selected := readers[:0]
+	for _, reader := range readers {
+		if reader.mayContainHash(keyHash) {
+			selected = append(selected, reader)
+		}
+	}
+	return selected
 }
 
 // GetLastKey returns the read-only key of the last row, or nil for an empty table. It reads nothing from the source.

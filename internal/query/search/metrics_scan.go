@@ -121,9 +121,16 @@ type spanCounter struct {
 	tally  *tracemetrics.Tally
 	stride float64
 	span   tracemetrics.Span
-	// sampleWeight is that of the last sampled span, which had sampleRatio.
-	sampleRatio  float32
-	sampleWeight float64
+	// weights has that of the last span with each reason.
+	weights [traceblock.ReasonCount]cachedWeight
+	// span.Step has the spans that end in [stepStartUnixNanos, stepStartUnixNanos + stepNanos).
+	stepStartUnixNanos, stepNanos uint64
+}
+
+type cachedWeight struct {
+	isKnown     bool
+	sampleRatio float32
+	weight      float64
 }
 
 func (counter *spanCounter) countSpans() error {
@@ -179,13 +186,11 @@ func (counter *spanCounter) weighSpan(cursor *traceblock.Cursor) float64 {
 	if _, statusCode := cursor.GetKindAndStatusCode(); statusCode == otlp.StatusCodeError {
 		return 1
 	}
-	if cursor.Reason != traceblock.ReasonSample {
-		return cursor.Reason.ComputeWeight(cursor.SampleRatio, 0)
+	cached := &counter.weights[cursor.Reason]
+	if !cached.isKnown || cached.sampleRatio != cursor.SampleRatio {
+		*cached = cachedWeight{isKnown: true, sampleRatio: cursor.SampleRatio, weight: cursor.Reason.ComputeWeight(cursor.SampleRatio, counter.LegacyRatio)}
 	}
-	if counter.sampleWeight == 0 || cursor.SampleRatio != counter.sampleRatio {
-		counter.sampleRatio, counter.sampleWeight = cursor.SampleRatio, cursor.Reason.ComputeWeight(cursor.SampleRatio, counter.LegacyRatio)
-	}
-	return counter.sampleWeight
+	return cached.weight
 }
 
 // countSpan describes the cursor's span in counter.span, and calls addSpan.
@@ -208,7 +213,10 @@ func (counter *spanCounter) countSpan(cursor *traceblock.Cursor, addSpan func(*t
 		}
 		span.PartCount = 1 + len(holders)
 	}
-	span.EndUnixNanos, span.Step = cursor.EndUnixNanos, counter.Grid.FindStep(cursor.EndUnixNanos)
+	if span.EndUnixNanos = cursor.EndUnixNanos; span.EndUnixNanos-counter.stepStartUnixNanos >= counter.stepNanos {
+		span.Step = counter.Grid.FindStep(span.EndUnixNanos)
+		counter.stepStartUnixNanos, counter.stepNanos = uint64(counter.Grid.FindTimestamp(span.Step-1))*1e6, uint64(counter.Grid.StepMillis)*1e6
+	}
 	span.Value = traceql.Number{Int: computeDuration(startUnixNanos, cursor.EndUnixNanos)}
 	if addSpan(cursor); counter.tally.IsOverflowed {
 		return errLimitReached
