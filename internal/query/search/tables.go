@@ -38,8 +38,7 @@ type blockSource struct {
 }
 
 func (source *blockSource) ReadAt(buffer []byte, offset int64) (int, error) {
-	data, err := source.objects.Read(&source.block, offset, int64(len(buffer)))
-	return copy(buffer, data), err
+	return source.objects.ReadInto(buffer, &source.block, offset)
 }
 
 func (opener *tableOpener) openTable(block *state.Object) (*sortedtable.Reader, error) {

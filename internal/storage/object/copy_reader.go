@@ -31,7 +31,11 @@ type copyReader struct {
 }
 
 func (holder *Holder) readCopy(object *state.Object, offset, size int64) ([]byte, error) {
-	reader := copyReader{holder: holder, object: object, buffers: &chunkBuffers{}}
+	return holder.readCopyWithBuffers(new(chunkBuffers), object, offset, size)
+}
+
+func (holder *Holder) readCopyWithBuffers(buffers *chunkBuffers, object *state.Object, offset, size int64) ([]byte, error) {
+	reader := copyReader{holder: holder, object: object, buffers: buffers}
 	data, err := reader.readRange(offset, size)
 	if err = errors.Join(err, reader.closeFile()); err != nil {
 		return nil, err

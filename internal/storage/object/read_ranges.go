@@ -3,6 +3,7 @@ package object
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -26,6 +27,8 @@ type Range struct {
 	Offset, Size int64
 	// encodedKeys is not nil in a search, which selects the rows with those keys instead. Size then estimates its reads.
 	encodedKeys []byte
+	// usedBuffers, unless nil, lets a read of a local copy use scanBufferPool. It gets the buffers once that read has ended.
+	usedBuffers *atomic.Pointer[chunkBuffers]
 }
 
 func (selected *Range) isSearch() bool { return selected.encodedKeys != nil }
@@ -173,6 +176,9 @@ func (client *Client) readParts(cancellation *transport.Cancellation, call *rang
 
 // readCopies returns the concatenation of ranges from one holder.
 func (client *Client) readCopies(cancellation *transport.Cancellation, worker *state.Worker, ranges ...Range) ([]byte, error) {
+	if len(ranges) == 1 && ranges[0].usedBuffers != nil && client.isLocal(worker) {
+		return client.callLocalDisk(ranges[0].Size, func() ([]byte, error) { return client.local.readPooledCopy(ranges[0]) })
+	}
 	var request []byte
 	var totalSize int64
 	for _, selected := range ranges {
