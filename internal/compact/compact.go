@@ -274,7 +274,7 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	floor, maxPeriod := snapshot.Coordinator.FindExpiryFloor(), current.findMaxPeriod(partition.uploadAge)
 	// The partitions take turns within a period.
 	mergeBefore := floor - state.ToSeconds(min(periods[0], maxPeriod))*int64(partition.index)/int64(snapshot.Settings.PartitionCount)
-	mergeBefore -= computePostponement(snapshot, maxPeriod)
+	mergeBefore -= computePostponement(snapshot, partition.index, maxPeriod)
 	sent, unsent := export.SplitMergeable(snapshot, current.collection, partition.index, objects)
 	if inputs = current.selectInputs(sent, mergeBefore, maxPeriod); len(inputs) == 0 {
 		inputs = current.selectInputs(unsent, mergeBefore, maxPeriod)

@@ -93,7 +93,7 @@ func (partition *Partition) advanceFoldedIndex(
 	if err == nil && len(replaced) == 0 {
 		periodSeconds := retentionSeconds / state.RetentionDivisor
 		now := snapshot.Coordinator.ClusterTime
-		if seconds := computePostponement(snapshot, time.Duration(periodSeconds)*time.Second); seconds > 0 {
+		if seconds := computePostponement(snapshot, partition.index, time.Duration(periodSeconds)*time.Second); seconds > 0 {
 			now -= seconds
 			objects = slices.DeleteFunc(objects, func(stored *state.Object) bool { return stored.MaxTime > now })
 		}

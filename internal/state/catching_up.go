@@ -10,3 +10,9 @@ func (snapshot *Snapshot) IsCatchingUp() bool {
 	lagSeconds := snapshot.Coordinator.Latest.GetProgress().CoveredTime - snapshot.FindProgress(KindMerge).CoveredTime
 	return lagSeconds > ToSeconds(snapshot.Settings.FlushInterval+catchUpLag)
 }
+
+// IsStoreCatchingUp reports whether a partition of store has a backlog, which outlasts that of IsCatchingUp.
+func (snapshot *Snapshot) IsStoreCatchingUp(partition int) bool {
+	lagSeconds := snapshot.Coordinator.Latest.GetProgress().CoveredTime - snapshot.Cursors.Store[partition].GetProgress().CoveredTime
+	return lagSeconds > ToSeconds(snapshot.Settings.Hold+snapshot.Settings.FlushInterval+catchUpLag)
+}
