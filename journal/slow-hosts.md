@@ -60,6 +60,6 @@ Not built: priority for decide within a worker, because Go has none and a slow w
 ## What remains
 
 - A slow worker's decide can be bound by one core, and then stays 20 to 50 s behind until it moves.
-- Compaction, joins and audits stay with a slow owner. A delegate with a slow disk is found only if its own partition lags, or the task stalls.
+- Compaction, joins and audits stay with a slow owner.
 - The pipeline view reports a delegated step's delay under the owner.
 - The last streams in reduce were on collectors, and were not examined.
