@@ -81,7 +81,7 @@ func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.
 	// The summary is newer than the blocks, so it counts every stored span.
 	summary, err := decide.FetchSummary(service.environment, id, snapshot.Coordinator.ReleasedCut)
 	if err != nil {
-		return err
+		return fmt.Errorf("read the summary of trace %s from its partition's worker: %w", id, err)
 	}
 	return read(snapshot, id, summary)
 }

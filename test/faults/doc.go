@@ -23,6 +23,12 @@
 //     remove.
 //   - remove_lost_node, remove_without_quorum: A killed node is removed with --disk-lost --join, and replaced.
 //
+// Only an explicit -schedule selects these, alone or with faults:
+//   - split: The partition count doubles. The resources' limits then apply to their level after the split.
+//   - change_settings: The sample ratio, the hold and the lateness change.
+//
+// -trace-rules adds rules across spans, sample rules and a keep rule with a trace bound.
+//
 // A fault with a duration lasts 14 to 18 s, and a single one also until a window seals over 10 s after its start. Every
 // second fault of the first five items overlaps two of the first three on other nodes. The next begins once the
 // cluster is redundant. The seed selects the faults, their targets and delays, and one of three layouts: all roles in

@@ -28,15 +28,16 @@ const (
 )
 
 var (
-	executablePath  = flag.String("executable", "", "spanfold executable built with -tags failpoints; by default the test builds it")
-	outputDirectory = flag.String("output-directory", "", "directory of each seed's logs, and of its data if it fails; by default a temporary one")
-	firstSeed       = flag.Int("first-seed", 1, "seed of the first cluster")
-	seedCount       = flag.Int("seed-count", 1, "number of clusters; -test.parallel of them run at once")
-	schedule        = flag.String("schedule", shortSchedule, `"seeded", or comma-separated episodes, each of fault types joined by "+"`)
-	spanRate        = flag.Int("rate", 500, "spans per second sent to each cluster")
-	checksSpeed     = flag.Bool("check-speed", false, "enforce the limits on sealing gaps and ingest delays with the default schedule, as with any other")
-	isChild         = flag.Bool("child", false, "internal: this process runs the cluster of -first-seed")
-	isInNamespace   = flag.Bool("in-namespace", false, "internal: this process has its own network namespace")
+	executablePath        = flag.String("executable", "", "spanfold executable built with -tags failpoints; by default the test builds it")
+	outputDirectory       = flag.String("output-directory", "", "directory of each seed's logs, and of its data if it fails; by default a temporary one")
+	firstSeed             = flag.Int("first-seed", 1, "seed of the first cluster")
+	seedCount             = flag.Int("seed-count", 1, "number of clusters; -test.parallel of them run at once")
+	schedule              = flag.String("schedule", shortSchedule, `"seeded", or comma-separated episodes, each of fault types joined by "+"`)
+	spanRate              = flag.Int("rate", 500, "spans per second sent to each cluster")
+	initialPartitionCount = flag.Int("partitions", 0, "initial partition count; 0 selects the nodes' default")
+	checksSpeed           = flag.Bool("check-speed", false, "enforce the limits on sealing gaps and ingest delays with the default schedule, as with any other")
+	isChild               = flag.Bool("child", false, "internal: this process runs the cluster of -first-seed")
+	isInNamespace         = flag.Bool("in-namespace", false, "internal: this process has its own network namespace")
 )
 
 // TestPromisesHoldUnderFaults runs this executable again for each seed, in its own network namespace.
@@ -89,7 +90,7 @@ func runChild(t *testing.T, prefix []string, seed int, directory string) (result
 	command := newChildCommand(t.Context(), append(slices.Clip(prefix),
 		self, "-test.run=^TestPromisesHoldUnderFaults$", "-test.v", "-child", fmt.Sprint("-in-namespace=", prefix != nil), fmt.Sprint("-first-seed=", seed),
 		"-executable="+*executablePath, "-output-directory="+directory, "-schedule="+*schedule, fmt.Sprint("-rate=", *spanRate), fmt.Sprint("-interfaces=", *checksInterfaces),
-		fmt.Sprint("-check-speed=", *checksSpeed)), log)
+		fmt.Sprint("-check-speed=", *checksSpeed), fmt.Sprint("-trace-rules=", *hasTraceRules), fmt.Sprint("-partitions=", *initialPartitionCount)), log)
 	command.Env = append(os.Environ(), "NO_PROXY=*") // The nodes' addresses are local.
 	if err := errors.Join(command.Run(), log.Close()); err != nil {
 		output, readErr := os.ReadFile(log.Name())
@@ -104,15 +105,16 @@ func runChild(t *testing.T, prefix []string, seed int, directory string) (result
 }
 
 func parseSchedule(t *testing.T, text string) (plan [][]*faultType) {
+	knownTypes := slices.Concat(faultTypes, settingsTypes)
 	for episodeText := range strings.SplitSeq(text, ",") {
 		var types []*faultType
 		for name := range strings.SplitSeq(episodeText, "+") {
-			index := slices.IndexFunc(faultTypes, func(other *faultType) bool { return other.name == name })
+			index := slices.IndexFunc(knownTypes, func(other *faultType) bool { return other.name == name })
 			if index < 0 {
 				t.Fatalf("-schedule has the unknown fault type %q", name)
 			}
-			if *isInNamespace || !faultTypes[index].needsNamespace {
-				types = append(types, faultTypes[index])
+			if *isInNamespace || !knownTypes[index].needsNamespace {
+				types = append(types, knownTypes[index])
 			}
 		}
 		plan = append(plan, types)
@@ -131,14 +133,7 @@ func runSchedule(t *testing.T, seed int) {
 	cluster.logEvent("variant: %+v", interfaces.variant)
 	sealing := startSealingMonitor(cluster)
 	traffic := startTraffic(cluster, seed)
-	// The steady level is reached when the first spans have passed the hold and every step. A window settles
-	// before its spans' hold ends.
-	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
-		if status, _ := sealing.getProgress(); status.SettledBefore <= traffic.fleet.Start().Unix()+status.HoldSeconds {
-			return fmt.Errorf("no span has passed the hold: %+v", status)
-		}
-		return nil
-	}))
+	waitUntilSteady(cluster, sealing, traffic.fleet.Start())
 	steadyUsage := cluster.measureResources()
 	stopReading, checkInterfaces := interfaces.startReading(traffic)
 
@@ -146,6 +141,14 @@ func runSchedule(t *testing.T, seed int) {
 	var episodes []*episode
 	for _, types := range plan {
 		episodes = append(episodes, cluster.runEpisode(random, types, sealing))
+		if hasSplit(types) { // Each partition has its own tasks, keys and files.
+			stopReading()
+			waitUntilSteady(cluster, sealing, time.Now())
+			earlierUsage := steadyUsage
+			steadyUsage = cluster.measureResources()
+			cluster.logEvent("resources before the split: %v\nand after it: %v", earlierUsage, steadyUsage)
+			stopReading, checkInterfaces = interfaces.startReading(traffic)
+		}
 	}
 	for index := uint64(1); index <= maxBackupEpisodeCount && interfaces.backup.needsEpisode(traffic.fleet.Start()); index++ {
 		episodes = append(episodes, cluster.runEpisode(rand.New(rand.NewPCG(uint64(seed), index)), parseSchedule(t, "pause")[0], sealing))
@@ -176,6 +179,17 @@ func runSchedule(t *testing.T, seed int) {
 			cluster.runEpisode(random, types, sealing)
 		}
 	})
+}
+
+// waitUntilSteady returns when the spans sent at start have passed the hold and every step. A window settles
+// before its spans' hold ends.
+func waitUntilSteady(cluster *cluster, sealing *sealingMonitor, start time.Time) {
+	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
+		if status, _ := sealing.getProgress(); status.SettledBefore <= start.Unix()+status.HoldSeconds {
+			return fmt.Errorf("no span has passed the hold: %+v", status)
+		}
+		return nil
+	}))
 }
 
 // enforcesSpeedLimits is false only for the default suite, which must pass on a machine of any speed.

@@ -173,7 +173,7 @@ func (record *interfaceRecord) readInterfaces(cluster *cluster, server *node, fi
 		return err
 	}
 	reader := interfaceReader{ctx: ctx, server: server, status: status, record: record}
-	end := status.SealedBefore
+	end := findSealedBoundary(status)
 	if sealedCount := (end - firstWindow) / windowSeconds; roundIndex%2 == 1 && sealedCount > 0 {
 		end -= int64(roundIndex*roundIndex) % sealedCount * windowSeconds
 	}
@@ -216,7 +216,7 @@ func (record *interfaceRecord) checkRun(traffic *traffic, verified *recordingCli
 		cluster.t.Error("expected replies of each type during the run")
 	}
 	reader := interfaceReader{ctx: cluster.ctx, server: cluster.listNodes(roleQuery)[0], status: cluster.waitUntilRedundant(), record: record}
-	for end := reader.status.SealedBefore; end >= firstWindow; end -= 4 * windowSeconds {
+	for end := findSealedBoundary(reader.status); end >= firstWindow; end -= 4 * windowSeconds {
 		cluster.requireNoError(errors.Join(reader.readPromQL(firstWindow, end-4*windowSeconds, end), reader.readTempo(end-4*windowSeconds, end)))
 	}
 	ruleSets, err := verify.FetchRuleSets(cluster.ctx, verified)

@@ -54,7 +54,7 @@ func (expected *expectedSamples) checkPartialSamples(found *findings, samples []
 	first, latest := map[sampleKey]sample{}, map[sampleKey]sampleValue{}
 	for _, actual := range samples {
 		name, labels, isPartial := strings.Cut(actual.series, partialSuffix)
-		if !isPartial || name == missingCollectorsName {
+		if !isPartial || name == missingCollectorsName || isSentSeparately(name) {
 			continue
 		}
 		key := sampleKey{name + labels, actual.unixSeconds}
@@ -73,7 +73,7 @@ func (expected *expectedSamples) checkPartialSamples(found *findings, samples []
 		latest[key] = actual.value
 	}
 	for key := range expected.written {
-		if _, isReceived := first[key]; isFinal(key) {
+		if _, isReceived := first[key]; isFinal(key) && !isSentSeparately(key.series) {
 			found.expectTrue("remote_write_settled", isReceived, "%+v has no partial sample", key)
 		}
 	}

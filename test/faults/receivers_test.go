@@ -140,6 +140,9 @@ func (record *interfaceRecord) recordWrittenSamples(body []byte) error {
 		for _, label := range series.Labels {
 			metric[model.LabelName(label.Name)] = model.LabelValue(label.Value)
 		}
+		if *hasTraceRules && strings.HasPrefix(string(metric[model.MetricNameLabel]), "spanfold_large_rule_lag_seconds") {
+			continue
+		}
 		if strings.HasPrefix(string(metric[model.MetricNameLabel]), "spanfold_") {
 			delete(metric, "spanfold_cluster") // Its value is random.
 		}

@@ -191,6 +191,9 @@ func (expected *expectedSamples) checkRemoteWrite(found *findings, samples []sam
 		received[actual.sampleKey], hasExemplar[makeExemplarKey(actual)] = actual, true
 		sealed, isExpected := expected.written[actual.sampleKey]
 		found.expectTrue("remote_write_value", isExpected && actual.value.isEqual(sealed.value) && (actual.traceID == "" || actual.traceID == sealed.traceID), "received %+v, expected %+v", actual, sealed)
+		if isSentSeparately(actual.series) {
+			continue
+		}
 		found.expectTrue("remote_write_order", isRepeated || actual.unixSeconds >= newestSeconds, "%+v first arrived after a sample of time %d", actual, newestSeconds)
 		newestSeconds = max(newestSeconds, actual.unixSeconds)
 	}

@@ -52,12 +52,19 @@ func startTraffic(cluster *cluster, seed int) *traffic {
 		// This rule shows which spans in doubt were counted, which keeps the checker's search short.
 		Name: "traces.yaml", Content: "groups: [{name: traces, rules: [{record: " + traceCountName + ", expr: '{ } | count_over_time() by (trace:id)'}]}]",
 	})
+	if *hasTraceRules {
+		files = append(files, api.RuleFile{Name: "trace_rules.yaml", Content: traceRules})
+	}
+	var options verify.Options
+	if strings.Contains(*schedule, changeSettingsName) {
+		options.ChangedSampleRates = changedSampleRatios
+	}
 	_, err := cluster.listNodes(roleQuery)[0].client.ApplyRules(cluster.ctx, api.ApplyRequest{Files: files})
 	cluster.requireNoError(err)
 	fleet, err := workload.NewFleet(config, time.Now())
 	cluster.requireNoError(err)
 
-	started := &traffic{cluster: cluster, fleet: fleet, history: verify.NewHistory(verify.Options{}), acknowledgments: map[spanKey]acknowledgment{}}
+	started := &traffic{cluster: cluster, fleet: fleet, history: verify.NewHistory(options), acknowledgments: map[spanKey]acknowledgment{}}
 	started.startSending()
 	started.stopObserving = cluster.startLoop(observationInterval, func(server *node) {
 		if started.observeResults(server.client) == nil {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -25,11 +26,14 @@ func selectVariant(seed int) variant {
 	return variant{usesBucket: seed&1 != 0, finalizesStreams: seed&2 != 0, changesRules: seed&4 != 0, forwardsOverGRPC: seed&8 != 0}
 }
 
-func (variant variant) listNodeFlags() []string {
+func (variant variant) listNodeFlags() (flags []string) {
 	if variant.finalizesStreams {
-		return []string{"--max-close-bytes=0"}
+		flags = append(flags, "--max-close-bytes=0")
 	}
-	return nil
+	if *initialPartitionCount > 0 {
+		flags = append(flags, fmt.Sprint("--partitions=", *initialPartitionCount))
+	}
+	return flags
 }
 
 func (variant variant) requiresCheck(check string) bool {

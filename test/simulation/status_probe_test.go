@@ -49,3 +49,24 @@ func checkConfirmation(t *testing.T, collectorCount, expectedRelayCount int) {
 		}
 	})
 }
+
+func TestRelayedProbesReportEachFaultAtOnce(t *testing.T) {
+	t.Parallel()
+	runIdleCluster(t, 3, func(run *loadedCluster) {
+		for range minRelayedNodeCount {
+			run.addMachine(state.RoleCollector)
+		}
+		run.sleep(10 * time.Second)
+		for faultIndex, startFault := range []func(*cluster, []*machine) func(){killGroup, pauseGroup, isolateGroup} {
+			for _, target := range append(run.listMachines(state.RoleWorker), run.machines[len(run.machines)-1-faultIndex]) {
+				run.waitUntil(3*time.Minute, run.checkRedundant)
+				endFault := startFault(run.cluster, []*machine{target})
+				if status, err := run.getQueryService().GetConfirmedStatus(context.Background()); err == nil && status.Redundant {
+					t.Errorf("redundant=true after fault %d of %s, expected false", faultIndex, target.id)
+				}
+				endFault()
+				run.sleep(10 * time.Second)
+			}
+		}
+	})
+}

@@ -50,6 +50,8 @@ type Options struct {
 	HasSingleFaults bool
 	// SampleRate is the cluster's share of sampled traces. The default is 0.03.
 	SampleRate float64
+	// ChangedSampleRates are the other values that the cluster's setting has had. Any trace may have any of them.
+	ChangedSampleRates []float64
 	// Hold is the time within which an error keeps its whole trace, by promise P2. The default is 30 s.
 	Hold time.Duration
 	// TraceMemory is the cluster's trace_memory. The default is 15 minutes.

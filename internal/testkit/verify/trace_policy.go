@@ -81,7 +81,7 @@ func (run *checker) listPossibleRatios(trace *traceRecord, areRulesCertain bool)
 		}
 	}
 	if highestCertain < 0 {
-		ratios = append(ratios, run.options.SampleRate)
+		ratios = append(append(ratios, run.options.SampleRate), run.options.ChangedSampleRates...)
 	}
 	slices.Sort(ratios)
 	return slices.Compact(slices.DeleteFunc(ratios, func(ratio float64) bool { return ratio < highestCertain }))
