@@ -153,6 +153,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Checking promises from a client history](checker.md)
 - [Deterministic simulation](simulation.md)
 - [Fault tests on real processes](fault-tests.md)
+- [The promises, and an independent check](promises.md)
 - [CI on two cores](ci.md)
 - [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
 - [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // steadyRequestSpanCount keeps the spans of failPair far below 1% of the baseline. Their end is a fall of the traffic.
@@ -79,4 +82,29 @@ func TestLowWindowsAreWithheld(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A burst at the other collectors resembles the arrival of the moved clients. See journal/promises.md.
+func TestBurstEndsNoWithholding(t *testing.T) {
+	t.Parallel()
+	failures := newCluster(1).runToCompletion(func(cluster *cluster) {
+		cluster.startActivity(0, func() {
+			for cluster.readSnapshot().Coordinator.FindMissingEntry() == nil {
+				cluster.sleep(time.Second)
+			}
+			for _, target := range cluster.listMachines(state.RoleCollector) {
+				cluster.startPinnedClient(target, 20*time.Second, time.Second/steadyRequestSpanCount, 0)
+			}
+		})
+		runSteadyClientsOfMissingPair(cluster, false, 0)
+	})
+	var violation error
+	for _, failure := range failures {
+		if failure != nil && strings.HasSuffix(failure.Error(), "is not withheld") {
+			violation = failure
+		} else if failure != nil {
+			t.Error(failure)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }
