@@ -36,6 +36,7 @@ type blockWriter struct {
 	group               groupEncoder
 	values              []valueState // By code of buffer.
 	shapeGroupNumbers   []uint32     // By shape of buffer: the last row group that has it.
+	resourceRanks       []uint32     // By index in resourceDictionary: the result of computeResourceRank.
 	key                 []byte
 	// hasIndex must be set before the first header or row is added.
 	hasIndex bool
@@ -62,7 +63,7 @@ var blockWriterPool = sync.Pool{New: func() any {
 // acquireBlockWriter returns a writer without an attribute index.
 func acquireBlockWriter() *blockWriter {
 	writer := blockWriterPool.Get().(*blockWriter)
-	writer.bounds, writer.hasIndex = emptyBounds, false
+	writer.bounds, writer.hasIndex, writer.resourceRanks = emptyBounds, false, writer.resourceRanks[:0]
 	writer.index.reset()
 	for kind := range writer.dictionaries {
 		writer.dictionaries[kind].kind = kind
@@ -74,23 +75,31 @@ func acquireBlockWriter() *blockWriter {
 func (writer *blockWriter) addHeader(kind int, value []byte) uint32 {
 	valueCount := writer.dictionaries[kind].valueCount
 	index := writer.dictionaries[kind].addValue(value)
-	if writer.hasIndex && index == valueCount {
-		writer.index.addHeader(kind, value)
+	if index == valueCount {
+		writer.recordHeader(kind, value)
 	}
 	return index
 }
 
 // appendHeader is addHeader for a value that differs from all earlier and later ones.
 func (writer *blockWriter) appendHeader(kind int, value []byte) uint32 {
+	writer.recordHeader(kind, value)
+	return writer.dictionaries[kind].appendValue(value)
+}
+
+// recordHeader takes each value of a dictionary of headers, in their order.
+func (writer *blockWriter) recordHeader(kind int, value []byte) {
+	if kind == resourceDictionary {
+		writer.resourceRanks = append(writer.resourceRanks, computeResourceRank(value))
+	}
 	if writer.hasIndex {
 		writer.index.addHeader(kind, value)
 	}
-	return writer.dictionaries[kind].appendValue(value)
 }
 
 // finishBlock returns the block, or nil if it is empty, and releases the writer.
 func (writer *blockWriter) finishBlock() []byte {
-	writer.writeRows(writer.buffer.takeSortedRows(maxTraceID))
+	writer.writeRows(writer.buffer.takeSortedRows(maxTraceID, writer.resourceRanks))
 	if writer.table.RowCount() > 0 {
 		for kind := range writer.dictionaries {
 			writer.dictionaries[kind].writePages(writer.table)
@@ -112,7 +121,7 @@ func (writer *blockWriter) finishBlock() []byte {
 
 // flushBuffer writes the buffered rows up to lastID. No row that is added later may have a lower trace ID.
 func (writer *blockWriter) flushBuffer(lastID otlp.TraceID) {
-	writer.writeRows(writer.buffer.takeSortedRows(lastID))
+	writer.writeRows(writer.buffer.takeSortedRows(lastID, writer.resourceRanks))
 	writer.buffer.moveSelectedRows(writer.spareBuffer)
 	writer.buffer, writer.spareBuffer = writer.spareBuffer, writer.buffer
 }

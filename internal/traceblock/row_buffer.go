@@ -1,7 +1,6 @@
 package traceblock
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -17,7 +16,7 @@ type rowBuffer struct {
 	annotations []annotation // By row.
 	// fragments lists the rows that will be written. Sorting them costs less than sorting the rows.
 	fragments []traceFragment
-	sortKeys  []spanSortKey
+	sortKeys  []uint64 // The rank of a resource, and in the low 32 bits the index of a row.
 	order     []uint32
 }
 
@@ -25,23 +24,6 @@ type rowBuffer struct {
 type traceFragment struct {
 	traceID    otlp.TraceID
 	start, end uint32
-}
-
-// spanSortKey groups the spans of a trace by resource and scope, so that a response repeats those rarely.
-// The order is total, so equal input produces equal blocks.
-type spanSortKey struct {
-	headers, startUnixNanos uint64
-	rowIndex                uint32
-}
-
-func compareSpanSortKeys(left, right spanSortKey) int {
-	switch {
-	case left.headers != right.headers:
-		return cmp.Compare(left.headers, right.headers)
-	case left.startUnixNanos != right.startUnixNanos:
-		return cmp.Compare(left.startUnixNanos, right.startUnixNanos)
-	}
-	return cmp.Compare(left.rowIndex, right.rowIndex)
 }
 
 func (buffer *rowBuffer) reset() {
@@ -68,7 +50,12 @@ func (buffer *rowBuffer) selectRow(rowIndex int) {
 }
 
 // takeSortedRows deselects the rows up to lastID, and returns their indexes in the order of a block.
-func (buffer *rowBuffer) takeSortedRows(lastID otlp.TraceID) []uint32 {
+// resourceRanks is that of blockWriter.
+//
+// The spans of a trace are grouped by service, and otherwise keep their order, so a response repeats a resource at most
+// as often as the requests did. No field that is hidden from other teams may affect the order, because it reaches their
+// results, for example through the rounding of a sum.
+func (buffer *rowBuffer) takeSortedRows(lastID otlp.TraceID, resourceRanks []uint32) []uint32 {
 	fragments, order := buffer.fragments, buffer.order[:0]
 	slices.SortFunc(fragments, func(left, right traceFragment) int {
 		return compareTraceIDs(&left.traceID, &right.traceID)
@@ -77,16 +64,13 @@ func (buffer *rowBuffer) takeSortedRows(lastID otlp.TraceID) []uint32 {
 		keys := buffer.sortKeys[:0]
 		for id := fragments[0].traceID; len(fragments) > 0 && fragments[0].traceID == id; fragments = fragments[1:] {
 			for index := fragments[0].start; index < fragments[0].end; index++ {
-				headers := buffer.annotations[index].headers
-				keys = append(keys, spanSortKey{
-					headers:        uint64(headers[resourceDictionary])<<32 | uint64(headers[scopeDictionary]),
-					startUnixNanos: buffer.batch.Rows[index].StartUnixNanos, rowIndex: index,
-				})
+				rank := resourceRanks[buffer.annotations[index].headers[resourceDictionary]]
+				keys = append(keys, uint64(rank)<<32|uint64(index))
 			}
 		}
-		slices.SortFunc(keys, compareSpanSortKeys)
+		slices.Sort(keys)
 		for _, key := range keys {
-			order = append(order, key.rowIndex)
+			order = append(order, uint32(key))
 		}
 		buffer.sortKeys = keys
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
-// A block sorts the spans of a trace by their resources and scopes. That order would let a team compare hidden values
-// with each other and with its own, so a lookup with a reader sorts the spans again, after masking them.
+// The blocks of releases up to 0.4.0 group the spans of a trace by their resources and scopes, and the division of a
+// trace into blocks depends on the sizes of hidden values. So a lookup with a reader sorts the spans after masking them.
 
 // maxSortedBytes is about the size of the encoded spans that a lookup sorts at once.
 const maxSortedBytes = 32 << 20

@@ -61,3 +61,23 @@ func TestOrderOfMaskedSpansIgnoresHiddenValues(t *testing.T) {
 		}
 	}
 }
+
+// A scan does not sort again, and the order of the addends determines the rounding of a sum.
+func TestStoredOrderIgnoresHiddenValues(t *testing.T) {
+	var orders [2][]string
+	for index, hostStep := range []int{1, -1} {
+		built := openBlocks(t, buildHostBlock(t, 1500, hostStep))
+		merged, err := Merge(built, nil)
+		checkNoError(t, err)
+		for _, block := range append(built, openBlocks(t, merged)...) {
+			spans, err := FindTrace(block, otlp.TraceID{1})
+			checkNoError(t, err)
+			for _, span := range spans {
+				orders[index] = append(orders[index], string(span.Encoded))
+			}
+		}
+	}
+	if len(orders[0]) != 3000 || !slices.Equal(orders[0], orders[1]) {
+		t.Errorf("found %d and %d spans, expected 3000 in one order", len(orders[0]), len(orders[1]))
+	}
+}

@@ -42,8 +42,6 @@ type scanRequest[Parameters, Result any] struct {
 	maxSlice time.Duration
 	// relatedSeconds, unless 0, makes each job list the blocks that were stored within that time of its own.
 	relatedSeconds int64
-	// isSampled is that of restrictCondition.
-	isSampled bool
 }
 
 // pendingBlock is a block that a scan still has to read.
@@ -136,7 +134,7 @@ func scanBlocks[Parameters, Result any](
 		failures := make([]error, len(assignments))
 		_ = platform.RunParallel(current.environment.Scheduler, len(assignments), len(assignments), func(index int) error {
 			scope, target := scan.describeJob(assignments[index], request.times, slice), assignments[index].worker.FormatTarget()
-			scope.Reader, scope.IsSampled = current.reader, request.isSampled
+			scope.Reader = current.reader
 			failures[index] = current.runCall(func() (err error) {
 				responses[index], err = transport.CallJSON[jobResponse[Result]](current.environment.Network, target,
 					request.method, scope.Timeout+responseTimeout, job[Parameters]{jobScope: scope, Parameters: parameters})

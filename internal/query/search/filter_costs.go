@@ -109,7 +109,7 @@ func (scanner *costScanner) scanBlock(scan *blockScan) error {
 }
 
 func estimateCost(scan *blockScan, condition traceql.Expression) (float64, error) {
-	selection, err := traceblock.SelectGroups(scan.table, new(restrictCondition(scan.reader, planCondition(condition), true)), 0, scan.runParallel)
+	selection, err := traceblock.SelectGroups(scan.table, new(restrictCondition(scan.reader, planCondition(condition))), 0, scan.runParallel)
 	if err != nil || selection.IsEmpty() {
 		return 0, err
 	}

@@ -23,9 +23,8 @@ type jobScope struct {
 	// The worker starts no block after Slice, other than the first. Timeout includes the waits for slots.
 	Slice   time.Duration `json:"slice"`
 	Timeout time.Duration `json:"timeout"`
-	// Reader, unless nil, restricts the scan. IsSampled is that of restrictCondition.
-	Reader    *teams.Reader `json:"reader,omitempty"`
-	IsSampled bool          `json:"sampled,omitempty"`
+	// Reader, unless nil, restricts the scan.
+	Reader *teams.Reader `json:"reader,omitempty"`
 }
 
 type jobBlock struct {

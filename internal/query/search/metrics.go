@@ -180,7 +180,7 @@ func (run *metricsRun) aggregateSpans(aggregation *traceql.Aggregation) ([]trace
 	} else if (!parameters.MayBeExact || parameters.Stride > 1) && !compiled.selectsRoots {
 		request.relatedSeconds = partSeconds
 	}
-	request.relatedSeconds, request.isSampled = run.findRelatedSeconds(request.relatedSeconds, planCondition(compiled.spanCondition)), parameters.Stride > 1
+	request.relatedSeconds = run.findRelatedSeconds(request.relatedSeconds, planCondition(compiled.spanCondition))
 	unfinished, err := scanBlocks(run.operation, request, run.blocks)
 	coveredStart := run.times.Start
 	if isLimitError(err) {

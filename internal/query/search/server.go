@@ -64,7 +64,7 @@ func handleJobs[Parameters, Result any](
 		restoreNames(request.Blocks)
 		restoreNames(request.RelatedBlocks)
 		run := jobRun{server: worker, jobScope: request.jobScope, scanner: scanner, startTime: worker.environment.Scheduler.Uptime()}
-		run.condition = restrictCondition(request.Reader, *scanner.getCondition(), request.IsSampled)
+		run.condition = restrictCondition(request.Reader, *scanner.getCondition())
 		run.scanBlocks()
 		return jobResponse[Result]{jobProgress: run.progress, Result: scanner.getResult()}, nil
 	})

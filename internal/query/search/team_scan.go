@@ -19,9 +19,9 @@ import (
 
 // A teams.Reader scans the traces that have one of its spans, in which traceblock masks the others.
 //
-// The indexes describe unmasked spans. They remain valid, because planCondition emits no leaf that an absent value
-// satisfies: a masked span fails each leaf on a hidden key, and has the original value of any other. But the number of
-// row groups that they select depends on hidden values. So it must not reach a response, a sample or a plan.
+// The indexes and the distinct values of a row group describe the unmasked spans of all teams. A test of a hidden key
+// against them would show in the response time whether another team has a value, so a reader's scans never make one.
+// journal/bug-team-side-channels.md has the cost.
 
 // ForRequest returns a searcher that reads as the teams.Reader of ctx. It shares the slots and caches of searcher.
 func (searcher *Searcher) ForRequest(ctx context.Context) *Searcher {
@@ -88,20 +88,17 @@ func removeHiddenLeaves(condition traceblock.Condition) traceblock.Condition {
 	return combineConditions(condition.Operator, operands...)
 }
 
-// restrictCondition returns the condition with which reader, which may be nil, scans for condition. If isSampled, the
-// result depends on which row groups are selected, so no hidden value may select them.
-func restrictCondition(reader *teams.Reader, condition traceblock.Condition, isSampled bool) traceblock.Condition {
+// restrictCondition returns the condition with which reader, which may be nil, scans for condition.
+// The only hidden keys in it are those of the reader's selectors, which a request cannot choose.
+func restrictCondition(reader *teams.Reader, condition traceblock.Condition) traceblock.Condition {
 	if reader == nil {
 		return condition
 	}
-	needsOwnSpan := reader.SelectsOwnSpans() || excludesMaskedSpans(condition)
-	if isSampled {
-		condition = removeHiddenLeaves(condition)
+	visible := removeHiddenLeaves(condition)
+	if !reader.SelectsOwnSpans() && !excludesMaskedSpans(condition) {
+		return visible
 	}
-	if !needsOwnSpan {
-		return condition
-	}
-	return combineConditions(traceblock.OperatorAnd, planOwnSpans(reader), condition)
+	return combineConditions(traceblock.OperatorAnd, planOwnSpans(reader), visible)
 }
 
 // planOwnSpans returns a condition that each span of reader satisfies.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/query/tracemetrics"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/teams"
@@ -21,12 +23,11 @@ import (
 // teamScanner restricts a scanner as a worker does for a job with a reader.
 type teamScanner struct {
 	blockScanner
-	reader    *teams.Reader
-	isSampled bool
+	reader *teams.Reader
 }
 
 func (scanner teamScanner) getCondition() *traceblock.Condition {
-	return new(restrictCondition(scanner.reader, *scanner.blockScanner.getCondition(), scanner.isSampled))
+	return new(restrictCondition(scanner.reader, *scanner.blockScanner.getCondition()))
 }
 
 func (scanner teamScanner) scanBlock(scan *blockScan) error {
@@ -87,7 +88,7 @@ func aggregateAsTeam(tb testing.TB, text string, grid tracemetrics.Grid, stride 
 	aggregation := traceql.ListAggregations(expression)[0]
 	scanner, err := newMetricsScanner(metricsParameters{Query: aggregation.Text, Grid: grid, MayBeExact: true, Stride: stride}, allTimes)
 	otlptest.CheckNoError(tb, err)
-	scanTables(tb, teamScanner{scanner, reader, stride > 1}, TimeRange{Start: grid.StartMillis / 1000, End: grid.EndMillis / 1000}, tables)
+	scanTables(tb, teamScanner{scanner, reader}, TimeRange{Start: grid.StartMillis / 1000, End: grid.EndMillis / 1000}, tables)
 	series, _, err := scanner.(*metricsScanner).tally.BuildSeries(grid, float64(stride))
 	otlptest.CheckNoError(tb, err)
 	return tracemetrics.Evaluate(expression, map[*traceql.Aggregation][]tracemetrics.Series{aggregation: series}, grid)
@@ -139,23 +140,42 @@ func TestTruncatedTagsIgnoreOrderOfHiddenValues(t *testing.T) {
 	}
 }
 
-// A sample of the row groups and the choice of a plan both reach the response.
-func TestHiddenValuesSelectNoSampleAndNoPlan(t *testing.T) {
+// The row groups that a scan reads determine its response time, its sample and its plan.
+func TestHiddenValuesSelectNoRowGroupsAndNoPlan(t *testing.T) {
 	tables, reader := storeParts(t, generateTeamTraces(2000, 1)), newTeamReader(t, searchtest.TeamsFile, "shop")
-	var groupCounts []int
-	var costs []float64
-	for _, text := range []string{`{ span.tier = "marker-1" }`, `{ span.tier = "absent" }`} {
+	type scanWork struct {
+		groupCount, rowCount int
+		cost                 float64
+	}
+	measureScan := func(text string) (work scanWork) {
 		filter, err := ParseFilter(text)
 		otlptest.CheckNoError(t, err)
-		selection, err := traceblock.SelectGroups(tables[0], new(restrictCondition(reader, planCondition(filter), true)), 0, nil)
+		scanner, err := newTraceScanner(traceParameters{Filter: text, Limit: 20}, allTimes)
+		otlptest.CheckNoError(t, err)
+		selection, err := traceblock.SelectGroups(tables[0], teamScanner{scanner, reader}.getCondition(), 0, nil)
 		otlptest.CheckNoError(t, err)
 		scan := newUnboundedScan(tables[0])
 		scan.setReader(reader)
-		cost, err := estimateCost(scan, filter)
+		scan.addFields(traceql.AppendFields(nil, filter))
+		options := traceblock.ScanOptions{
+			Projection: &scan.projection, CheckProgress: scan.checkDeadline,
+			CompileTest: func(filter traceql.Expression) func(*otlp.Span) bool { return compileTest(filter, nil) },
+		}
+		otlptest.CheckNoError(t, selection.ScanSpans(options, func(*traceblock.Cursor) error {
+			work.rowCount++
+			return nil
+		}))
+		work.cost, err = estimateCost(scan, filter)
 		otlptest.CheckNoError(t, err)
-		groupCounts, costs = append(groupCounts, selection.CountGroups()), append(costs, cost)
+		work.groupCount = selection.CountGroups()
+		return work
 	}
-	if groupCounts[0] == 0 || groupCounts[0] != groupCounts[1] || costs[0] != costs[1] {
-		t.Errorf("a hidden and an absent value select %v row groups at the costs %v, expected equal positive numbers", groupCounts, costs)
+	for _, format := range []string{
+		`{ span.tier = "%s-1" }`, `{ span.tier =~ "%s.*" }`, `{ .tier = "%s-1" || name = "absent" }`, `{ statusMessage = "%s-1" }`, `{ event.tier = "%s-1" }`,
+	} {
+		hidden, absent := measureScan(fmt.Sprintf(format, searchtest.Marker)), measureScan(fmt.Sprintf(format, "absent"))
+		if hidden.rowCount == 0 || hidden != absent {
+			t.Errorf("%s: the work is %+v for a hidden value and %+v for an absent one, expected equal positive numbers", format, hidden, absent)
+		}
 	}
 }
