@@ -12,6 +12,7 @@ type Reader struct {
 	names      []string     // Sorted.
 	ownerships []*Ownership // Of the listed ones among names.
 	isOwnOnly  bool
+	isForRules bool // See WithRuleMasking.
 }
 
 // NewReader returns the reader of the named teams. An unlisted one owns no span and no result.
@@ -31,6 +32,17 @@ func (reader *Reader) WithOwnSpansOnly() *Reader {
 	restricted := *reader
 	restricted.isOwnOnly = true
 	return &restricted
+}
+
+// WithRuleMasking returns a copy, or nil for nil, whose masked spans can be the input of its teams' rules: none of those
+// owns a result of MaskResource. Such spans must not reach a response.
+func (reader *Reader) WithRuleMasking() *Reader {
+	if reader == nil {
+		return nil
+	}
+	copied := *reader
+	copied.isForRules = true
+	return &copied
 }
 
 // SelectsOwnSpans reports whether the reader is a result of WithOwnSpansOnly.

@@ -139,7 +139,7 @@ func TestOnlyListedFieldsAreVisible(t *testing.T) {
 			t.Errorf("%s: expected visible=%t; error %v", text, expected, err)
 		}
 	}
-	if masked := MaskResource(encodeResource("a", "x", "service.name", "s", "service.name", "t")); string(masked) != string(encodeResource("service.name", "s")) {
+	if masked := new(Reader).MaskResource(encodeResource("a", "x", "service.name", "s", "service.name", "t")); string(masked) != string(encodeResource("service.name", "s")) {
 		t.Errorf("the masked resource is %q", masked)
 	}
 }

@@ -29,14 +29,28 @@ func IsVisibleField(field traceql.Field) bool {
 	}
 }
 
-// MaskResource returns what other teams see of a Resource message body: its first ServiceNameKey attribute.
-func MaskResource(resource []byte) []byte {
-	for attribute := range otlp.IterateField(resource, resourceAttributesField) {
-		if key, anyValue := otlp.SplitAttribute(attribute); string(key) == ServiceNameKey {
-			masked := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), key)
-			masked = protowire.AppendBytes(protowire.AppendTag(masked, 2, protowire.BytesType), anyValue)
-			return protowire.AppendBytes(protowire.AppendTag(nil, resourceAttributesField, protowire.BytesType), masked)
+// MaskResource returns what the reader sees of a Resource message body that it does not own: its first ServiceNameKey
+// attribute. After WithRuleMasking, the attributes that the selectors read remain if the reader would own that.
+func (reader *Reader) MaskResource(resource []byte) []byte {
+	masked := appendAttribute(nil, resource, ServiceNameKey)
+	if reader.isForRules && reader.Owns(masked) {
+		for _, ownership := range reader.ownerships {
+			for _, key := range ownership.resolver().ListKeys() {
+				masked = appendAttribute(masked, resource, key)
+			}
 		}
 	}
-	return nil
+	return masked
+}
+
+// appendAttribute appends the first attribute with key of the Resource message body source, if any, to target.
+func appendAttribute(target, source []byte, key string) []byte {
+	for attribute := range otlp.IterateField(source, resourceAttributesField) {
+		if actualKey, anyValue := otlp.SplitAttribute(attribute); string(actualKey) == key {
+			encoded := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), actualKey)
+			encoded = protowire.AppendBytes(protowire.AppendTag(encoded, 2, protowire.BytesType), anyValue)
+			return protowire.AppendBytes(protowire.AppendTag(target, resourceAttributesField, protowire.BytesType), encoded)
+		}
+	}
+	return target
 }

@@ -37,7 +37,7 @@ func (masker *spanMasker) findMaskedEnvelope(resource []byte) *otlp.Envelope {
 	if masker.reader.Owns(resource) {
 		return nil
 	}
-	resource = teams.MaskResource(resource)
+	resource = masker.reader.MaskResource(resource)
 	if masker.envelopes[string(resource)] == nil {
 		masker.envelopes[string(resource)] = &otlp.Envelope{Resource: append([]byte(nil), resource...)}
 	}

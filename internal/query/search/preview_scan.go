@@ -259,12 +259,9 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 			evaluator: evaluation.newEvaluator(compiled.joins.Program), windowSeconds: scanner.windowSeconds, weights: map[uint64]float64{},
 		}
 	}
-	// A team's rules select and mask spans as they do in the pipeline, for which they need the original resources.
-	reader := scan.reader
-	isOwnSpan := traceblock.Predicate{Field: traceblock.Field{Part: traceblock.PartResource}, Compute: func(span *otlp.Span) bool {
-		return reader.Owns(span.Envelope.Resource)
-	}}
-	scan.setReader(nil)
+	// A team's rules select their spans as they do in the pipeline, and a keep rule's cost includes all spans of a trace.
+	scan.projection.SetReader(scan.reader.WithRuleMasking())
+	scan.reader = nil
 	scan.addFields(compiled.fields)
 	err = scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
 		if tally.ExceedsLabelBytes {
@@ -280,7 +277,7 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 				tally.addSampledSpans(observed.traceHash, sampledTrace{1, observed.weight})
 			}
 		}
-		if reader == nil || isOwnSpan.Evaluate(cursor) {
+		if !cursor.IsMasked() {
 			tally.Spans.addSpan(observed)
 		}
 		if evaluation.addMatches(evaluator, span, observed); join == nil {
