@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	requestTimeout        = 25 * time.Second
 	maxScannedBytes       = 16 << 30
 	maxConcurrentRequests = 8
+	// maxTeamRequests of those may have the same teams.Reader. One scan already uses all workers.
+	maxTeamRequests = 2
 	// summaryTimeout is the least time that a search has for its summaries.
 	summaryTimeout = 3 * time.Second
 	// jobTimeout leaves time to try a block's other holder.
@@ -46,6 +49,7 @@ type Searcher struct {
 	readSnapshot           func() (*state.Snapshot, error)
 	pages                  *traceblock.PageCache
 	slots, largeTraceSlots *semaphore
+	teamSlots              *sync.Map // The teams of a reader, quoted, to a *semaphore.
 	bucket                 *bucketAccess
 	statuses               *tracestatus.Checker
 	reader                 *teams.Reader // See ForRequest.
@@ -58,8 +62,8 @@ func NewSearcher(environment *state.Environment, objects *object.Client, readSna
 		readObjects: newObjectReader(environment.Meta),
 		slots:       newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
 		statuses: tracestatus.NewChecker(environment, objects), pages: traceblock.NewPageCache(),
-		largeTraceSlots: newSemaphore(environment.Scheduler, maxLargeTraceCount),
-		bucket:          &bucketAccess{slots: newSemaphore(environment.Scheduler, maxConcurrentRequests)},
+		largeTraceSlots: newSemaphore(environment.Scheduler, maxLargeTraceCount), teamSlots: new(sync.Map),
+		bucket: &bucketAccess{slots: newSemaphore(environment.Scheduler, maxConcurrentRequests)},
 	}
 }
 
@@ -110,8 +114,13 @@ func (searcher *Searcher) newOperation(ctx context.Context, startTime time.Durat
 }
 
 // runOperation calls run with a slot and a pinned snapshot. It calls it again if it has to wait for a bucket slot.
-func runOperation[Result any](ctx context.Context, searcher *Searcher, run func(*operation) (Result, error)) (Result, error) {
+func runOperation[Result any](ctx context.Context, searcher *Searcher, run func(*operation) (Result, error)) (result Result, err error) {
 	first := searcher.newOperation(ctx, searcher.environment.Scheduler.Uptime(), searcher.slots)
+	releaseTeamSlot, err := first.acquireTeamSlot()
+	if err != nil {
+		return result, err
+	}
+	defer releaseTeamSlot()
 	if result, err := runInOperationSlot(first, run); !first.lacksBucketSlot.Load() {
 		return result, err
 	}

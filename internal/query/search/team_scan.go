@@ -30,6 +30,21 @@ func (searcher *Searcher) ForRequest(ctx context.Context) *Searcher {
 	return &restricted
 }
 
+// acquireTeamSlot precedes the wait for a slot of the node, so that the queue of one team delays no other.
+func (current *operation) acquireTeamSlot() (release func(), err error) {
+	if current.reader == nil {
+		return func() {}, nil
+	}
+	names := fmt.Sprintf("%q", current.reader.ListTeams())
+	stored, _ := current.teamSlots.LoadOrStore(names, newSemaphore(current.environment.Scheduler, maxTeamRequests))
+	slots := stored.(*semaphore)
+	if !slots.acquire(jobTimeout) {
+		return nil, &api.Error{StatusCode: http.StatusTooManyRequests, Message: fmt.Sprintf(
+			"this node is running its limit of %d scans for the teams %s; retry later", maxTeamRequests, names)}
+	}
+	return slots.release, nil
+}
+
 // reportCoverage returns the coverage that the operation's reader may see.
 func (current *operation) reportCoverage() Coverage {
 	if current.reader != nil {

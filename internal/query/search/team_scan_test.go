@@ -1,19 +1,25 @@
 package search
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/query/tracemetrics"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/teams"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/searchtest"
@@ -179,3 +185,37 @@ func TestHiddenValuesSelectNoRowGroupsAndNoPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestTeamLeavesScanSlotsToOthers(t *testing.T) {
+	environment := &state.Environment{Scheduler: timeoutScheduler{platform.NewSystemScheduler()}}
+	environment.View.Update(new(state.View))
+	searcher := NewSearcher(environment, object.NewClient(environment, nil), func() (*state.Snapshot, error) {
+		return new(state.Snapshot), nil
+	})
+	// runScans nests one operation for each of names, so that all hold their slots at once.
+	var runScans func(names ...string) error
+	runScans = func(names ...string) error {
+		if len(names) == 0 {
+			return nil
+		}
+		ctx := teams.WithReader(t.Context(), newTeamReader(t, searchtest.TeamsFile, names[0]))
+		_, err := runOperation(ctx, searcher, func(*operation) (bool, error) { return true, runScans(names[1:]...) })
+		return err
+	}
+	err := runScans("shop", "shop", "shop")
+	if failure, hasStatus := errors.AsType[*api.Error](err); !hasStatus || failure.StatusCode != http.StatusTooManyRequests {
+		t.Errorf("the third scan of a team has the error %v, expected status 429", err)
+	}
+	otlptest.CheckNoError(t, runScans("shop", "shop", "backend", "backend"))
+}
+
+// timeoutScheduler has signals whose waits time out at once.
+type timeoutScheduler struct{ platform.Scheduler }
+
+type timeoutSignal struct{ platform.Signal }
+
+func (scheduler timeoutScheduler) NewSignal() platform.Signal {
+	return timeoutSignal{scheduler.Scheduler.NewSignal()}
+}
+
+func (signal timeoutSignal) Wait(time.Duration) bool { return signal.Signal.Wait(0) }

@@ -83,6 +83,29 @@ func TestScopesSelectReader(t *testing.T) {
 	}
 }
 
+func TestTeamReaderDefinesNoRuleOverAllSpans(t *testing.T) {
+	set, err := teams.NewSet([]api.Team{{Name: "a", Selector: `{ resource.team = "a" }`}, {Name: "b", Selector: `{}`}})
+	otlptest.CheckNoError(t, err)
+	for _, test := range []struct {
+		scopes      []security.Scope
+		change      api.ApplyRequest
+		isPermitted bool
+	}{
+		{[]security.Scope{"read:a", "rules:unlisted"}, api.ApplyRequest{Team: "unlisted"}, false},
+		{[]security.Scope{"read:a", "rules:unlisted"}, api.ApplyRequest{Team: "unlisted", Suspension: new(api.Suspension)}, true},
+		{[]security.Scope{"read:a", "rules:b"}, api.ApplyRequest{Team: "b"}, true},
+		{[]security.Scope{"read:unlisted", "rules:unlisted"}, api.ApplyRequest{Team: "unlisted"}, true},
+		{[]security.Scope{"read", "read:a", "rules:unlisted"}, api.ApplyRequest{Team: "unlisted"}, true},
+		{[]security.Scope{"rules:a", "rules:unlisted"}, api.ApplyRequest{Team: "unlisted"}, true},
+		{[]security.Scope{"admin", "read:a"}, api.ApplyRequest{}, true},
+	} {
+		err := checkRuleTeam(security.Principal{Scopes: test.scopes}, func() (*teams.Set, error) { return set, nil }, test.change)
+		if (err == nil) != test.isPermitted {
+			t.Errorf("the scopes %q get the error %v for %+v, expected isPermitted=%t", test.scopes, err, test.change, test.isPermitted)
+		}
+	}
+}
+
 // A wildcard of the policy must not admit a later route, so this takes the native routes from the source files.
 func TestTeamTokenReachesOnlyTeamRoutes(t *testing.T) {
 	routes := []string{"GET /metrics", "GET /debug/pprof/", "GET /tempo/api/future", "GET /prometheus/api/v1/future", "GET /spanfold/v1/future"}

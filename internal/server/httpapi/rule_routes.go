@@ -54,7 +54,11 @@ func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
 		if body.AppliedBy, err = authorizeRuleChange(request, body); err != nil {
 			return nil, err
 		}
-		body.IsTeamScoped = security.GetPrincipal(request.Context()).RequireScope(security.ScopeAdmin) != nil
+		principal := security.GetPrincipal(request.Context())
+		if err := checkRuleTeam(principal, service.ReadTeams, body); err != nil {
+			return nil, err
+		}
+		body.IsTeamScoped = principal.RequireScope(security.ScopeAdmin) != nil
 		return service.ApplyRules(request.Context(), body)
 	}))
 }

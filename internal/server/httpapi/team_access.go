@@ -112,6 +112,21 @@ func permitRuleChange(request accessRequest) (*teams.Reader, error) {
 	return nil, request.RequireScope(security.ScopeRead)
 }
 
+// checkRuleTeam fails if a token that reads only listed teams would define the rules of an unlisted one. Those match all
+// spans, so the traces that they keep would show it whether another team has a value.
+func checkRuleTeam(principal security.Principal, readTeams TeamSource, change api.ApplyRequest) error {
+	if change.Suspension != nil || principal.RequireScope(security.ScopeRead) == nil {
+		return nil
+	}
+	set, listed, err := accessRequest{readTeams: readTeams}.findListedTeams(principal.ListReadTeams())
+	if len(listed) == 0 || set.GetOwnership(change.Team) != nil {
+		return err
+	}
+	return &api.Error{StatusCode: http.StatusForbidden, Message: fmt.Sprintf(
+		"%s: the token reads only the teams %q, and the rules of team %q would match all spans; list that team with `spanfold teams apply`",
+		security.ErrPermissionDenied, listed, change.Team)}
+}
+
 // restrictDiff limits change to one team of reader, which may be nil.
 func restrictDiff(reader *teams.Reader, change *api.ApplyRequest) error {
 	names := reader.ListTeams()
