@@ -52,7 +52,6 @@ I expected masking to be the whole job. These depended on hidden values without 
 To check the test, I removed five guards one at a time. It failed for four: the cache of masked results, the lists of names, the test of a rule version, and the masking of pending spans.
 The fifth only keeps a team's bytes from counting against the limit of 16 GiB, which no test reaches.
 
-## What remains
+## What remained
 
-A search for a value that only another team has stored reads a row group if that also has spans of the searching team, and a search for an absent value reads none.
-Index terms that include the owner would close this. They would need the teams when a block is written, and a rewrite of all blocks after a change of the selectors.
+Response times, and the order of the spans in a scan. An independent tester [measured and closed both](bug-team-side-channels.md), so a team's scans no longer use the index terms of hidden keys.
