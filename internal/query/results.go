@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/teams"
 )
 
 // readResultsSnapshot returns a snapshot with the runs of unsealed windows, but without old results objects.
@@ -112,8 +113,9 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	return nil
 }
 
+// readSelectedVersions reads all rows in one pass only if scan has all versions.
 func readSelectedVersions(ctx context.Context, scan resultScan, query api.ResultQuery) error {
-	if query.Rule == "" {
+	if query.Rule == "" && teams.GetReader(ctx) == nil {
 		return scan.readPartitions(ctx)
 	}
 	for _, version := range slices.Sorted(maps.Keys(scan.versions)) {

@@ -243,6 +243,8 @@ func runMarkedCluster(t *testing.T, markerSeed uint64) (run *teamRun) {
 		run.sendParts(start.Add(4*time.Minute), later[:1])
 		cluster.sleep(15 * time.Second)
 		run.recordResponses(listLookups(later[:1], searchtest.MaskTraces(later[:1]))...) // Their spans are pending.
+		// The unsealed windows also have the rows of backend.
+		run.recordResponses(teamRequest{route: "GET /spanfold/v1/results", expectedText: `"state":"partial"`})
 		run.sendParts(start.Add(4*time.Minute+30*time.Second), later[1:])
 		end := start.Add(5 * time.Minute)
 		cluster.sleep(end.Add(3 * time.Minute).Sub(cluster.Now()))
