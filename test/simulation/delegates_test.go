@@ -55,7 +55,7 @@ func TestPromisesHoldWhileDelegatesChangeUnderFaults(t *testing.T) {
 			for range state.MinCombinedCollectors {
 				cluster.addMachine(state.RoleCollector)
 			}
-			cluster.startSplits(trafficDuration*3/2, 2)
+			cluster.startSplits(trafficDuration*3/2, 3)
 			runOverlappingFaults(cluster)
 		},
 		"large rules":            runLargeRulesUnderFaults,
