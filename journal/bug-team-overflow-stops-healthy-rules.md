@@ -19,13 +19,16 @@ The suspension rounds, the abandonment and the teams' locks are deleted. `--susp
 
 **Test.** `TestOverflowsStayWithinRawBudgetAndStopNoRule`.
 
-## A backlog limited a team that was within its budget
+## Faults limited a team that was within its budget
 
-The controller charged stored spans when reduce reported them. During a backlog the full bucket wasted its refill, and afterwards minutes of spans arrived at once. In a model of the controller,
-a backlog of 3 minutes cut a rule at 80% of its budget to 31% of its traces.
+The same tester found three causes, in a model of one rule at 80% to 90% of its budget.
 
-During a backlog, the matches now keep their reservations, which the refill pays for, and the stored spans are charged when it ends.
+| Cause | Effect | Fix |
+|---|---|---|
+| During a backlog the full bucket wasted its refill, and afterwards minutes of stored spans arrived at once | After 3 minutes, the rule fell to 31% of its traces | The matches keep their reservations, which the refill pays for. Stored spans are charged when the backlog ends |
+| A new controller took its first reports for 5 s of matches, and divided its predecessor's stored spans by its own matches | A failover lost 14 s of matches, and an outage of 3 minutes 99 s | Reports have their duration, and an inherited cost has the weight of 5 minutes |
+| A new rule's first stored spans were divided by only the matches that were certain to be stored | Its cost was up to three times too high, and it lost 5 s of matches | The matches that may be stored count too |
 
-**What failed.** Letting the refill pay for reservations at all times. A new rule's cost is underestimated in its first minute, so the onset stored 18% more.
+**What failed.** Letting the refill pay for reservations at all times. A rule's cost can be underestimated in its first minute, so the onset stored 18% more.
 
-**Test.** `TestBacklogDoesNotChangeBudget`.
+**Test.** `TestFaultsDoNotChangeBudget`.

@@ -85,3 +85,6 @@ Profiles attribute 1.1% and 1.4% to this code, of which counting the stored span
 |---|---|
 | `BenchmarkApplyQuotas`: a request of 50 spans; of 1,000 resources with 8 spans each | 0.9 µs; 78 ns per span. Without the cache of owners 1.8 µs and 164 ns |
 | `BenchmarkTick`: the coordinator with 600 collectors that each see 50 of 250 teams | 4 ms per second, and 630 bytes per answer |
+
+An independent tester (a model) gave each team a recording and a keep rule, and moved the teams between two clusters with 15,000 spans/s each. In four periods of 100 s, the cluster with teams used
+1.6%, 0.9% and 3.6% more CPU time, and 7.0% less. Its collectors differed by -0.3% to 1.2%; the noise was in the workers.

@@ -27,7 +27,7 @@ func hasLimitedRules(schedule state.Schedule) bool {
 func (checker *Checker) limitKeepRules(snapshot *state.Snapshot, reports []keeplimit.Report, storeDelay time.Duration, hasBacklog bool) {
 	step := keeplimit.Step{
 		Reports: append(checker.earlyReports, reports...), Uptime: checker.environment.Scheduler.Uptime(),
-		ClusterTime: snapshot.Coordinator.ClusterTime, StoreDelay: storeDelay, HasBacklog: hasBacklog,
+		ClusterTime: snapshot.Coordinator.ClusterTime, MinStoreDelay: snapshot.Settings.Hold, StoreDelay: storeDelay, HasBacklog: hasBacklog,
 		TeamNames: slices.Collect(maps.Keys(checker.hasTeamBudget)),
 		GetBudget: func(team string) int64 { return checker.config.getEnforcedBudget(team, checker.teams) },
 	}

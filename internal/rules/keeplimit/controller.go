@@ -39,8 +39,8 @@ type Step struct {
 	Reports     []Report
 	Uptime      time.Duration
 	ClusterTime int64
-	// StoreDelay is the time from a match until its stored spans are reported.
-	StoreDelay time.Duration
+	// A match's stored spans are reported between MinStoreDelay and StoreDelay after it.
+	MinStoreDelay, StoreDelay time.Duration
 	// HasBacklog says that any part of them may take longer. The matches then keep their reservations, and the stored
 	// spans are charged afterwards.
 	HasBacklog bool
@@ -77,12 +77,16 @@ type ruleAccount struct {
 	balance
 	tag       uint32
 	priorCost float64
-	pending   []admittedBatch // Those whose stored spans may not be reported yet.
+	// isInherited is true until the first step has ended if a previous controller has measured priorCost.
+	isInherited bool
+	pending     []admittedBatch // Those whose stored spans may not be reported yet.
 	// settledMatches and storedSpans decay with costHalfLife.
 	settledMatches, storedSpans float64
-	unchargedSpans              float64 // Those that were stored during a backlog.
-	matchedAt                   time.Duration
-	limitedAt                   int64
+	// dueMatches are the pending ones whose stored spans may have been reported.
+	dueMatches     float64
+	unchargedSpans float64 // Those that were stored during a backlog.
+	matchedAt      time.Duration
+	limitedAt      int64
 
 	// These describe the current step.
 	matchedCount, storedCount float64
@@ -93,7 +97,7 @@ func (account *ruleAccount) estimateCost() float64 {
 	if account.settledMatches == 0 {
 		return account.priorCost
 	}
-	return max((account.storedSpans+priorMatchCount*account.priorCost)/(account.settledMatches+priorMatchCount), account.MinCost)
+	return max((account.storedSpans+priorMatchCount*account.priorCost)/(account.settledMatches+account.dueMatches+priorMatchCount), account.MinCost)
 }
 
 func (account *ruleAccount) countPendingMatches() (count float64) {
@@ -117,6 +121,18 @@ func (account *ruleAccount) limitDemand(allowance float64, elapsed time.Duration
 	return min(demand, allowance)
 }
 
+// addAdmittedMatches spreads count over the elapsed time before uptime.
+func (account *ruleAccount) addAdmittedMatches(count float64, uptime, elapsed time.Duration) {
+	if account.isInherited { // The next stored spans are those of matches that only the previous controller has counted.
+		account.settledMatches = count * costHalfLife.Seconds() / elapsed.Seconds()
+		account.storedSpans, account.isInherited = account.settledMatches*account.priorCost, false
+	}
+	batchCount := min(max(elapsed, StepInterval), maxDebt) / StepInterval
+	for index := batchCount - 1; index >= 0 && count > 0; index-- {
+		account.pending = append(account.pending, admittedBatch{uptime - index*StepInterval, count / float64(batchCount)})
+	}
+}
+
 // settleMatches replaces the reservations that have reached step.StoreDelay with the stored spans.
 func (account *ruleAccount) settleMatches(step Step, elapsed time.Duration) {
 	account.storedCount, account.unchargedSpans = 0, account.unchargedSpans+account.storedCount
@@ -129,6 +145,12 @@ func (account *ruleAccount) settleMatches(step Step, elapsed time.Duration) {
 	for ; len(account.pending) > 0 && account.pending[0].uptime+step.StoreDelay <= step.Uptime; account.pending = account.pending[1:] {
 		account.settledMatches += account.pending[0].count
 	}
+	account.dueMatches = 0
+	for _, batch := range account.pending {
+		if batch.uptime+step.MinStoreDelay <= step.Uptime {
+			account.dueMatches += batch.count
+		}
+	}
 }
 
 // IsIdle reports whether the controller remembers no rule and no usage.
@@ -136,12 +158,15 @@ func (control *Controller) IsIdle() bool { return len(control.accounts)+len(cont
 
 // RunStep returns the directive until the next step.
 func (control *Controller) RunStep(step Step) *Directive {
-	elapsed := max(step.Uptime-control.uptime, time.Second)
-	if control.accounts == nil {
-		*control, elapsed = Controller{accounts: map[uint32]*ruleAccount{}, teamBalances: map[string]*balance{}}, StepInterval
+	elapsed, reportedDuration := max(step.Uptime-control.uptime, time.Second), StepInterval
+	for _, report := range step.Reports {
+		reportedDuration = max(reportedDuration, report.Duration)
+	}
+	if control.accounts == nil || elapsed > reportedDuration+time.Minute { // Another worker has received the earlier reports.
+		*control, elapsed = Controller{accounts: map[uint32]*ruleAccount{}, teamBalances: map[string]*balance{}}, reportedDuration
 	}
 	control.uptime = step.Uptime
-	accounts := control.addReports(step)
+	accounts := control.addReports(step, elapsed)
 	accountsByTeam := map[string][]*ruleAccount{}
 	for _, account := range accounts {
 		account.settleMatches(step, elapsed)
@@ -173,7 +198,7 @@ func (control *Controller) RunStep(step Step) *Directive {
 }
 
 // addReports returns all accounts in the order of their tags, with the counts of the step.
-func (control *Controller) addReports(step Step) (accounts []*ruleAccount) {
+func (control *Controller) addReports(step Step, elapsed time.Duration) (accounts []*ruleAccount) {
 	for _, account := range control.accounts {
 		account.matchedCount, account.storedCount = 0, 0
 	}
@@ -181,7 +206,7 @@ func (control *Controller) addReports(step Step) (accounts []*ruleAccount) {
 	for _, report := range step.Reports {
 		for tag, counts := range report.Matches {
 			if control.accounts[tag] == nil {
-				control.accounts[tag] = &ruleAccount{tag: tag, priorCost: counts.Cost}
+				control.accounts[tag] = &ruleAccount{tag: tag, priorCost: counts.Cost, isInherited: counts.IsListed}
 			}
 			account := control.accounts[tag]
 			account.ruleLimits, account.matchedAt = counts.ruleLimits, step.Uptime
@@ -201,9 +226,7 @@ func (control *Controller) addReports(step Step) (accounts []*ruleAccount) {
 	weights, totalWeights := map[uint32]float64{}, map[float32]float64{}
 	for _, tag := range slices.Sorted(maps.Keys(control.accounts)) {
 		account := control.accounts[tag]
-		if admittedCounts[tag] > 0 {
-			account.pending = append(account.pending, admittedBatch{step.Uptime, float64(admittedCounts[tag])})
-		}
+		account.addAdmittedMatches(float64(admittedCounts[tag]), step.Uptime, elapsed)
 		weights[tag] = account.settledMatches + account.countPendingMatches()
 		totalWeights[account.SampleRatio] += weights[tag]
 		accounts = append(accounts, account)

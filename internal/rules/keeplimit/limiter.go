@@ -33,6 +33,8 @@ type matchCounts struct {
 	AdmittedCount int64 `json:"admitted"`
 	// Cost is the one that the node has used, from which a new Controller continues.
 	Cost float64 `json:"cost"`
+	// IsListed says that Cost is from a directive.
+	IsListed bool `json:"listed,omitempty"`
 }
 
 // ruleLimits is what the Controller needs of a rule, which may have been deleted when its spans are stored.
@@ -50,6 +52,8 @@ type ruleLimits struct {
 type Report struct {
 	Matches      map[uint32]*matchCounts `json:"matches,omitempty"`
 	StoredCounts map[uint32]int64        `json:"stored,omitempty"`
+	// Duration is the time since the first of Matches.
+	Duration time.Duration `json:"duration,omitempty"`
 	// SampledCounts has the spans that only a sample rule stores, by the float32 bits of its ratio.
 	SampledCounts map[uint32]int64 `json:"sampled,omitempty"`
 }
@@ -61,6 +65,8 @@ type Limiter struct {
 	mutex     sync.Mutex
 	directive Directive
 	report    Report
+	// firstMatchAt is the uptime of the first match of report.
+	firstMatchAt time.Duration
 	// The buckets bound a burst until the next directive. Each has the whole cluster's budget, so they
 	// limit no team that is within it.
 	buckets map[bucketKey]*localBucket
@@ -99,7 +105,7 @@ func (limiter *Limiter) AdmitMatch(match Match) bool {
 	counts, team := limiter.getCounts(tag, match), limiter.findTeamDirective(rule, match.Teams)
 	counts.MatchedCount++
 	directive, isListed := limiter.directive.Rules[tag]
-	if !isListed {
+	if counts.IsListed = isListed; !isListed {
 		if directive = (RuleDirective{Fraction: 1, Cost: counts.Cost}); team.IsExhausted {
 			return false
 		}
@@ -153,7 +159,7 @@ func (limiter *Limiter) getCounts(tag uint32, match Match) *matchCounts {
 		counts.MinCost = 1
 	}
 	if limiter.report.Matches == nil {
-		limiter.report.Matches = map[uint32]*matchCounts{}
+		limiter.report.Matches, limiter.firstMatchAt = map[uint32]*matchCounts{}, match.Uptime
 	}
 	limiter.report.Matches[tag] = counts
 	return counts
@@ -231,6 +237,8 @@ func (limiter *Limiter) ExchangeReport(directive *Directive, uptime time.Duratio
 			delete(limiter.buckets, key)
 		}
 	}
-	report, limiter.report = limiter.report, Report{}
+	if report, limiter.report = limiter.report, (Report{}); report.Matches != nil {
+		report.Duration = uptime - limiter.firstMatchAt
+	}
 	return report
 }
