@@ -26,9 +26,11 @@ The same tester found three causes, in a model of one rule at 80% to 90% of its 
 | Cause | Effect | Fix |
 |---|---|---|
 | During a backlog the full bucket wasted its refill, and afterwards minutes of stored spans arrived at once | After 3 minutes, the rule fell to 31% of its traces | The matches keep their reservations, which the refill pays for. Stored spans are charged when the backlog ends |
-| A new controller took its first reports for 5 s of matches, and divided its predecessor's stored spans by its own matches | A failover lost 14 s of matches, and an outage of 3 minutes 99 s | Reports have their duration, and an inherited cost has the weight of 5 minutes |
+| A new controller took its first reports for 5 s of matches, and divided its predecessor's stored spans by its own matches | A failover lost 14 s of matches, and an outage of 3 minutes 99 s | Reports have their duration. A new controller charges the inherited cost per match until its own matches are stored |
 | A new rule's first stored spans were divided by only the matches that were certain to be stored | Its cost was up to three times too high, and it lost 5 s of matches | The matches that may be stored count too |
 
-**What failed.** Letting the refill pay for reservations at all times. A rule's cost can be underestimated in its first minute, so the onset stored 18% more.
+On real processes, an outage of all workers for 100 s cut such a rule to a fifth of its traces for most of 40 s.
 
-**Test.** `TestFaultsDoNotChangeBudget`.
+**What failed.** The model alone: it passed while a failover during a backlog, and a snapshot from before a pause, still limited the rule. Also letting the refill pay for reservations at all times. A rule's cost can be underestimated in its first minute, so the onset stored 18% more.
+
+**Tests.** `TestFaultsDoNotChangeBudget` and `TestOutageOfWorkersDoesNotLimitTeamWithinBudget`.

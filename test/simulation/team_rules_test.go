@@ -243,3 +243,28 @@ func TestOverflowsStayWithinRawBudgetAndStopNoRule(t *testing.T) {
 		}
 	})
 }
+
+func TestOutageOfWorkersDoesNotLimitTeamWithinBudget(t *testing.T) {
+	t.Parallel()
+	for name, startFault := range map[string]func(*cluster, []*machine) (endFault func()){"pause": pauseGroup, "crash": killGroup} {
+		t.Run(name, func(t *testing.T) {
+			runWithBudget(t, func(cluster *cluster) {
+				var request api.SettingsRequest
+				request.TeamRawBudgets = map[string]int64{"sales": 60 * budgetTraceCount * budgetTraceSpanCount * 5 / 4}
+				cluster.changeSettings(request)
+				cluster.failures = append(cluster.failures, cluster.applyAsTeam("sales", `{keep: all, expr: '{}'}`))
+				cluster.sleep(10 * time.Second)
+				cluster.startActivity(time.Minute, func() {
+					isCollector := func(candidate *machine) bool { return slices.Contains(candidate.roles, state.RoleCollector) }
+					endFault := startFault(cluster, slices.DeleteFunc(cluster.listMachines(state.RoleWorker), isCollector))
+					cluster.sleep(100 * time.Second)
+					endFault()
+				})
+				cluster.sendBudgetTraffic(5 * time.Minute)
+				if status, err := cluster.getQueryService().GetRulesStatus(context.Background()); err != nil || len(status.Limited) > 0 {
+					t.Errorf("the limited rules are %+v with the error %v, expected none", status.Limited, err)
+				}
+			})
+		})
+	}
+}

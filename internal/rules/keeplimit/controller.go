@@ -11,6 +11,8 @@ import (
 const (
 	// StepInterval is the usual time between two steps.
 	StepInterval = 5 * time.Second
+	// maxStepGap is the longest time between two steps without a fault.
+	maxStepGap = 3 * StepInterval
 	// costHalfLife is that of the counts from which a rule's cost per match is estimated.
 	costHalfLife = 5 * time.Minute
 	// priorMatchCount is the weight of the initial cost in that estimate.
@@ -77,9 +79,9 @@ type ruleAccount struct {
 	balance
 	tag       uint32
 	priorCost float64
-	// isInherited is true until the first step has ended if a previous controller has measured priorCost.
-	isInherited bool
-	pending     []admittedBatch // Those whose stored spans may not be reported yet.
+	// Until the uptime inheritedUntil, stored spans may be those of matches that only a previous controller has counted.
+	inheritedUntil time.Duration
+	pending        []admittedBatch // Those whose stored spans may not be reported yet.
 	// settledMatches and storedSpans decay with costHalfLife.
 	settledMatches, storedSpans float64
 	// dueMatches are the pending ones whose stored spans may have been reported.
@@ -123,9 +125,9 @@ func (account *ruleAccount) limitDemand(allowance float64, elapsed time.Duration
 
 // addAdmittedMatches spreads count over the elapsed time before uptime.
 func (account *ruleAccount) addAdmittedMatches(count float64, uptime, elapsed time.Duration) {
-	if account.isInherited { // The next stored spans are those of matches that only the previous controller has counted.
+	if uptime < account.inheritedUntil && account.settledMatches == 0 { // The previous controller has measured priorCost.
 		account.settledMatches = count * costHalfLife.Seconds() / elapsed.Seconds()
-		account.storedSpans, account.isInherited = account.settledMatches*account.priorCost, false
+		account.storedSpans = account.settledMatches * account.priorCost
 	}
 	batchCount := min(max(elapsed, StepInterval), maxDebt) / StepInterval
 	for index := batchCount - 1; index >= 0 && count > 0; index-- {
@@ -133,18 +135,26 @@ func (account *ruleAccount) addAdmittedMatches(count float64, uptime, elapsed ti
 	}
 }
 
-// settleMatches replaces the reservations that have reached step.StoreDelay with the stored spans.
+// settleMatches replaces the reservations that have reached step.StoreDelay with the stored spans. Before inheritedUntil,
+// it charges the reservations instead.
 func (account *ruleAccount) settleMatches(step Step, elapsed time.Duration) {
+	isInherited := step.Uptime < account.inheritedUntil
 	account.storedCount, account.unchargedSpans = 0, account.unchargedSpans+account.storedCount
 	if step.HasBacklog {
+		if isInherited {
+			account.inheritedUntil = step.Uptime + step.StoreDelay
+		}
 		return
 	}
-	account.storedCount, account.unchargedSpans = account.unchargedSpans, 0
-	decay := math.Exp2(-elapsed.Seconds() / costHalfLife.Seconds())
-	account.settledMatches, account.storedSpans = account.settledMatches*decay, account.storedSpans*decay+account.storedCount
+	var matchCount float64
 	for ; len(account.pending) > 0 && account.pending[0].uptime+step.StoreDelay <= step.Uptime; account.pending = account.pending[1:] {
-		account.settledMatches += account.pending[0].count
+		matchCount += account.pending[0].count
 	}
+	if account.storedCount, account.unchargedSpans = account.unchargedSpans, 0; isInherited {
+		account.storedCount = matchCount * account.priorCost
+	}
+	decay := math.Exp2(-elapsed.Seconds() / costHalfLife.Seconds())
+	account.settledMatches, account.storedSpans = account.settledMatches*decay+matchCount, account.storedSpans*decay+account.storedCount
 	account.dueMatches = 0
 	for _, batch := range account.pending {
 		if batch.uptime+step.MinStoreDelay <= step.Uptime {
@@ -162,10 +172,11 @@ func (control *Controller) RunStep(step Step) *Directive {
 	for _, report := range step.Reports {
 		reportedDuration = max(reportedDuration, report.Duration)
 	}
-	if control.accounts == nil || elapsed > reportedDuration+time.Minute { // Another worker has received the earlier reports.
+	if control.accounts == nil || elapsed > reportedDuration+maxStepGap { // Another worker has received the earlier reports.
 		*control, elapsed = Controller{accounts: map[uint32]*ruleAccount{}, teamBalances: map[string]*balance{}}, reportedDuration
 	}
 	control.uptime = step.Uptime
+	step.HasBacklog = step.HasBacklog || elapsed > maxStepGap // The snapshot may be from before a pause.
 	accounts := control.addReports(step, elapsed)
 	accountsByTeam := map[string][]*ruleAccount{}
 	for _, account := range accounts {
@@ -206,7 +217,10 @@ func (control *Controller) addReports(step Step, elapsed time.Duration) (account
 	for _, report := range step.Reports {
 		for tag, counts := range report.Matches {
 			if control.accounts[tag] == nil {
-				control.accounts[tag] = &ruleAccount{tag: tag, priorCost: counts.Cost, isInherited: counts.IsListed}
+				control.accounts[tag] = &ruleAccount{tag: tag, priorCost: counts.Cost}
+				if counts.IsListed {
+					control.accounts[tag].inheritedUntil = step.Uptime + step.StoreDelay
+				}
 			}
 			account := control.accounts[tag]
 			account.ruleLimits, account.matchedAt = counts.ruleLimits, step.Uptime

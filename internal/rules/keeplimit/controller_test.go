@@ -60,10 +60,11 @@ func runRule(matchesPerSecond int, fault fault) (admittedCount int) {
 			controller = Controller{}
 		}
 		if uptime%StepInterval == 0 && (!isFaulty || !fault.stopsController) {
+			hasStaleSnapshot := fault.stopsController && second == faultStart+fault.seconds
 			directive := controller.RunStep(Step{
 				Reports: []Report{limiter.ExchangeReport(nil, uptime)}, Uptime: uptime, TeamNames: []string{"sales"},
 				MinStoreDelay: holdSeconds * time.Second, StoreDelay: (holdSeconds+flushSeconds)*time.Second + StepInterval,
-				HasBacklog: delayedSpans > 0 && second > faultStart+25, GetBudget: func(string) int64 { return testBudget },
+				HasBacklog: delayedSpans > 0 && second > faultStart+25 && !hasStaleSnapshot, GetBudget: func(string) int64 { return testBudget },
 			})
 			limiter.directive = *directive
 		}
