@@ -113,6 +113,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Searching whole traces](whole-trace-search.md)
 - [Reads with a team's token](team-reads.md)
 - [Ad hoc metrics over stored traces](ad-hoc-metrics.md)
+- [The speed of scans](scan-speed.md)
 - [Exports read the stored objects](export.md)
 - [The web page and the usage endpoint](web-page.md)
 - [Monitoring, raw budgets and suspension](monitoring.md)
