@@ -36,7 +36,7 @@ Cells are the CPU time of all workers per request, in ms. The earlier figure of 
 
 **Wrong guess:** that decoding had a hot spot. Its fast paths gained 6%, which a busy host did not even show.
 
-**What stands in the way.** A rate takes 74 ns per span from memory, and about 115 in a cluster. The difference is mostly reading and verifying whole row groups, of which it needs a third. A format with the offsets of frames would save part of that.
+**What stands in the way.** A rate takes 74 ns per span from memory, and about 115 in a cluster. The difference is mostly reading and verifying whole row groups, of which it needs a small part. A format with the offsets of frames would save part of that.
 In the profile of unmerged blocks, decoding has 23%, probing the Bloom filters for the variance 17%, updating the cell 16%, the calls between those steps about 25%, and reading 13%.
 Evaluating a row group at a time would remove most of the 25%, which would just reach the target for a rate. It was not built, because masking for teams would need a second path.
 Grouped queries also pay per result: each value of a quantile is hashed in the block, the job and the query node. `compare` decodes every column of every row, and evaluates each resource and name again in each block.
