@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// defaultMaxTraceBytes holds about 500,000 spans.
+	// defaultMaxTraceBytes holds about 300,000 spans.
 	defaultMaxTraceBytes = 32 << 20
 	kindServer           = 2
 )
