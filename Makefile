@@ -204,7 +204,7 @@ bench-uneven: build
 bench-capture:
 	@$(MAKE) --no-print-directory bench-fleet BENCH_FLAGS='--capture $(or $(CAPTURE),$(error set CAPTURE=FILE)) $(BENCH_FLAGS)'
 
-# Tempo's span metrics and service graph, and 50 other rules across spans. Compare with --rule-file examples/spanmetrics.yaml.
+# Tempo's span metrics and service graph, and 50 other rules across spans. Compare with the span metrics alone.
 bench-joins:
 	@$(MAKE) --no-print-directory bench-fleet \
 		BENCH_FLAGS='--rule-file examples/tempo.yaml --rule-file internal/testkit/benchmark/testdata/join_rules.yaml $(BENCH_FLAGS)'

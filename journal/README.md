@@ -91,6 +91,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Exact aggregates](exact-aggregates.md)
 - [Large rules](large-rules.md)
 - [Rules across spans](rules-across-spans.md)
+- [The cost of rules across spans](cost-of-rules-across-spans.md)
 - [Sample rules and trace bounds](sample-rules.md)
 - [Reduce on all cores](parallel-reduce.md)
 - [What rules share](shared-rules.md)

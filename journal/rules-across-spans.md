@@ -1,5 +1,7 @@
 # Rules across spans
 
+> The costs were [measured again, and lowered](cost-of-rules-across-spans.md).
+
 | Target | Result |
 |---|---|
 | Sealed results depend only on the set of admitted spans | Met in the simulation, and for 72,528 captured spans, shuffled to 8 collectors with 13 kills: all 5,741 sealed rows equal the reference evaluator's |
