@@ -3,6 +3,8 @@
 One entry per design decision, with the options tried, their figures and the failures. An entry describes its own time, and starts with a
 link to its successor if it has one. The [manual](../README.md#documentation) describes the current product.
 
+*The brief* is the project's original requirements: its [four guarantees](../docs/concepts.md#guarantees) with 600 collectors, 24 workers, 2M spans/s and 1,400 rules.
+
 ## Protocols
 
 - [Simplifications of the starting design](protocol-simplifications.md)
@@ -143,6 +145,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The brief's size with failures](full-size-failures.md)
 - [The medium size](medium-size.md)
 - [The large size](large-size.md)
+- [The final runs](final-runs.md)
 - [One worker at a time tries to replace the coordinator](coordinator-claim.md)
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
@@ -165,4 +168,4 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 
 ## Bugs
 
-Each file `bug-NAME.md` says who found a bug, its cause, the fix with its cost and test, or why it is still open. [Their cost in a healthy cluster](cost-of-fixes.md) was measured once.
+Each file `bug-NAME.md` in [this directory](.) says who found a bug, its cause, the fix with its cost and test, or why it is still open. [Their cost in a healthy cluster](cost-of-fixes.md) was measured once.

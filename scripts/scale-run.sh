@@ -8,7 +8,7 @@ usage: scale-run.sh COMMAND [NAME=VALUE...]
 
 Runs one machine's part of a cluster with TLS and zones. Give every invocation the same settings, except for host.
 
-The brief's run is prepare, start, apply-rules, run, check and stop. Copy the output_dir of every machine to one, for
+A full run is prepare, start, apply-rules, run, check and stop. Copy the output_dir of every machine to one, for
 check (which needs only the generators' ledgers) and report. The schedule has no network fault and no loss of a machine:
 cut off one zone, also from the generators, from minute 21 to 24, and destroy one worker's machine at minute 28.
 
