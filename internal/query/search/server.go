@@ -63,8 +63,7 @@ func handleJobs[Parameters, Result any](
 		}
 		restoreNames(request.Blocks)
 		restoreNames(request.RelatedBlocks)
-		run := jobRun{server: worker, jobScope: request.jobScope, scanner: scanner, startTime: worker.environment.Scheduler.Uptime()}
-		run.condition = restrictCondition(request.Reader, *scanner.getCondition())
+		run := newJobRun(worker, request.jobScope, scanner, worker.environment.Scheduler.Uptime())
 		run.scanBlocks()
 		return jobResponse[Result]{jobProgress: run.progress, Result: scanner.getResult()}, nil
 	})
@@ -80,6 +79,11 @@ type jobRun struct {
 
 	mutex    sync.Mutex
 	progress jobProgress
+}
+
+func newJobRun(worker *server, scope jobScope, scanner blockScanner, startTime time.Duration) *jobRun {
+	condition := restrictCondition(scope.Reader, *scanner.getCondition())
+	return &jobRun{server: worker, jobScope: scope, scanner: scanner, condition: condition, startTime: startTime}
 }
 
 func (run *jobRun) measureElapsed() time.Duration {

@@ -33,7 +33,7 @@ type teamScanner struct {
 }
 
 func (scanner teamScanner) getCondition() *traceblock.Condition {
-	return new(restrictCondition(scanner.reader, *scanner.blockScanner.getCondition()))
+	return &newJobRun(nil, jobScope{Reader: scanner.reader}, scanner.blockScanner, 0).condition
 }
 
 func (scanner teamScanner) scanBlock(scan *blockScan) error {
