@@ -2,7 +2,7 @@
 
 An independent tester (a model) listed what the brief and the manual promise, recorded clients' requests and replies on real processes under faults, and compared the two.
 
-- **Met:** no run lost a span, counted one twice, or gave a wrong sealed row or a false `complete`. Splits leak no goroutines, files or keys.
+- **Met:** no run with one disk fault at a time lost a span, counted one twice, or gave a wrong sealed row or a false `complete`. Splits leak no goroutines, files or keys.
 - **Missed:** a burst can end the withholding of low windows, and a lookup can fail while a worker stops. Both are [known issues](../docs/known-issues.md).
 - **Not measured:** the rows that say "Not checked", and a worker's heap over a long time.
 
@@ -18,7 +18,7 @@ All runs used one busy machine, windows of 5 or 10 s, and at most 500 spans/s. S
 | Combiners | 8 collectors and 4 workers. A collector and a worker are killed, paused or cut off together. A split, a rolling restart, and a crash of all | That script |
 | Outages | Five outages of the metadata, of 110 s each, with the coordinator killed or paused, all workers paused, or all clocks 30 minutes ahead | That script |
 | Mixed | Rule changes, both nodes of a stream killed or paused, a zone cut off, broken links, old and empty disks | That script |
-| Withheld | 4 of 6 collectors are killed, in half of the cases also the coordinator. Clients move, wait or drop their spans | Each PromQL value against the spans that were generated |
+| Withheld | 4 of 6 collectors are killed, in 5 of 12 cases also the coordinator. Clients move, wait or drop their spans | Each PromQL value against the spans that were generated |
 | Usage | Large rules, before and after a restore. Then 34 collectors, of which one is killed or paused just before a status request | `/usage` against the rows |
 
 ## The promises
@@ -40,7 +40,7 @@ All runs used one busy machine, windows of 5 or 10 s, and at most 500 spans/s. S
 | A refusal or an outage makes no span late | [Concepts](../docs/concepts.md#refusals) | Outages | Held |
 | A jump of most clocks closes no window early | [Concepts](../docs/concepts.md#clock-steps) | Outages | Held |
 | Sealing catches up after an outage of the metadata | [Journal](bug-metadata-outage-as-downtime.md) | Outages | Held: within 60 s, with requests |
-| PromQL withholds a window that may lack over 1%, until the clients have moved | [Concepts](../docs/concepts.md#missing-collectors) | Withheld | Held with over half of the traffic affected. **Failed** once with 5% |
+| PromQL withholds a window that may lack over 1%, until the clients have moved | [Concepts](../docs/concepts.md#missing-collectors) | Withheld | Held with over half of the traffic affected. **Failed** in 1 of 3 cases with 5% and clients that did not move |
 | Rules across spans are exact, whatever the order and the retries | [Rules](../docs/rules.md#rules-across-spans) | Faults, Interfaces | Held |
 | Combiners lose and repeat no flush | [Architecture](../docs/internals/architecture.md#combiners) | Combiners, Withheld | Held |
 | Partitions move without a wrong result | [Operating](../docs/operations.md#when-a-node-fails) | Faults, Archive | Held |
@@ -90,6 +90,10 @@ No search, PromQL query or read of results did. The error was a bare "connection
 
 **Two workers that share an object stop new results.** The archive's search adds a cause, but in these runs decide's log had already stopped a partition. The manual said so only of queries.
 
+**Silent corruption and a lost disk are two faults.** One run damaged a running worker's archive files, and emptied another worker 35 s later. Nothing had read three of the copies, so status had said redundant.
+Decide stopped rather than fold a span, and collectors refused. `node remove --disk-lost --accept-data-loss` of the first worker resumed both. The traces of those objects became `incomplete`, though one with too low a `folded_span_count`.
+The manual now says when status learns of corruption.
+
 **Splits leak nothing.** Two earlier runs had exceeded the limit on resources, which compared 8 times the partitions with the level before the split. The first three rows are the idle levels at the end of a run.
 
 | 24 partitions | A worker's goroutines | Its open files | etcd keys | Transient files |
@@ -102,6 +106,7 @@ No search, PromQL query or read of results did. The error was a bare "connection
 `test/faults` now takes the level again after a split, and keeps its limit of 25%.
 
 **False alarms.** With a trace memory of 5 s, a root that a fault delays is `old_root`, as documented. The checks of `-interfaces` did not know that rules across spans seal and are sent later.
+After a failover, remote write repeats samples that are older than its newest.
 For a few seconds after a new coordinator started with wrong clocks, `as_of` followed them, which is a known issue.
 
 ## Changed tests
