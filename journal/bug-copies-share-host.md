@@ -19,5 +19,10 @@ host, a hedge activated it, and peers were reviewed every 10 minutes. No takeove
 **Cost.** A collector with fewer than three nodes on other hosts has fewer standbys. Redundancy returns only after the objects of an
 outage have moved. A cluster of several hosts with all workers, or most meta nodes, on one is never redundant.
 
+**Machine identity.** Containers have their own host names, so equal boot IDs mean one host too. That alone made `object_copies_share_host`
+lose the objects of 50 s again, as an independent tester (a model) found. All its nodes have one boot ID, like virtual machines that are resumed from
+one memory snapshot, so two zones counted as a single host: no copy moved, and status said redundant. The default ID now includes the zone
+(`TestEqualBootIDsShareAHostOnlyWithinAZone`). Such machines in one zone still need `--machine-id`, and so do containers of one machine with different zones.
+
 **Tests.** `TestCopiesLeaveSharedHostBeforeStatusIsRedundant`, `TestWorkersOnOneOfSeveralHostsAreNotRedundant`,
 `TestOwnHostIsPeerOnlyWithoutAnother`, `TestMajorityOfMetaNodesOnOneHostIsNotRedundant`.

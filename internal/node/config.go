@@ -26,7 +26,7 @@ type Config struct {
 	Roles         []string `default:"collector,worker,query,meta" enum:"collector,worker,query,meta" help:"Roles of the node."`
 	DataDirectory string   `help:"Directory of the node's data." name:"data-dir" required:"" type:"path"`
 	Join          []string `default:"127.0.0.1:9482" help:"Client addresses of all meta nodes, or of an external etcd."`
-	MachineID     string   `name:"machine-id" help:"Nodes with the same value or host name count as one host. Defaults to the boot ID of Linux, which the containers of one machine share."`
+	MachineID     string   `name:"machine-id" help:"Nodes with the same value or host name count as one host. Defaults to the zone and the boot ID of Linux, which the containers of one machine share."`
 	Zone          string   `help:"Failure domain. The two copies of any data prefer different zones."`
 
 	AdvertiseHost  string `help:"Host name or IP address at which other nodes reach this one. Defaults to the host of --listen."`

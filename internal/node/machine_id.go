@@ -11,3 +11,12 @@ func readBootID() string {
 	contents, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(bytes.TrimSpace(contents))
 }
+
+// computeMachineID returns --machine-id or its default. That includes the zone, because a machine is in one zone, and
+// virtual machines that are resumed from one memory snapshot have the same bootID.
+func (config *Config) computeMachineID(bootID string) string {
+	if config.MachineID != "" || bootID == "" {
+		return config.MachineID
+	}
+	return bootID + "/" + config.Zone
+}

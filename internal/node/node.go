@@ -2,7 +2,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,7 +115,7 @@ func (process *process) start(ctx context.Context) error {
 	network := transport.NewTCP(process.identity.NewPeerConfig())
 	network.Zone = config.Zone
 	options := roles.Options{
-		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, MachineID: cmp.Or(config.MachineID, readBootID()), Zone: config.Zone,
+		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, MachineID: config.computeMachineID(readBootID()), Zone: config.Zone,
 		Roles: config.Roles, Settings: config.Settings, DefaultedSettings: config.DefaultedSettings, Limits: config.Limits, Release: GetRelease(),
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
 		DescribeProcess: func() (int, int) { return os.Getpid(), runtime.NumGoroutine() },

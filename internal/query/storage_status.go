@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,10 +22,11 @@ const (
 // of them have reported their copies, because a part would understate the capacity.
 func measureStorage(snapshot *state.Snapshot, reports map[string]*state.Report) *api.Storage {
 	type fileSystem struct {
-		host     string
-		deviceID uint64
+		hostIndex int
+		deviceID  uint64
 	}
 	usages := map[fileSystem][]state.DiskUsage{}
+	var workers []*state.Node
 	for _, node := range snapshot.Nodes {
 		if !node.HasRole(state.RoleWorker) || snapshot.IsDraining(node.ID) {
 			continue
@@ -35,7 +35,8 @@ func measureStorage(snapshot *state.Snapshot, reports map[string]*state.Report) 
 		if report == nil || len(report.Growths) == 0 {
 			return nil
 		}
-		key := fileSystem{host: cmp.Or(node.MachineID, node.Host), deviceID: report.DiskUsage.DeviceID}
+		workers = append(workers, node)
+		key := fileSystem{hostIndex: slices.IndexFunc(workers, node.SharesHost), deviceID: report.DiskUsage.DeviceID}
 		usages[key] = append(usages[key], report.DiskUsage)
 	}
 	var storage api.Storage

@@ -34,6 +34,7 @@ func TestStorageForecast(t *testing.T) {
 		snapshot, reports := &state.Snapshot{}, map[string]*state.Report{}
 		for index, freeGibibytes := range test.freeGibibytes {
 			node := &state.Node{Process: state.Process{ID: fmt.Sprint("worker-", index)}, Roles: []string{state.RoleWorker}}
+			node.MachineID = node.ID // As in three zones. The equal host names suffice.
 			if !test.sharesDisk {
 				node.Host = node.ID
 			}
