@@ -129,12 +129,15 @@ func (run *largeChecker) checkSelectedRules(ctx context.Context) error {
 	// Without a start, each query would read all results entries of a preloaded catalog. Rows up to marginSeconds
 	// before the traffic are still violations.
 	const marginSeconds = 2 * 24 * 3600
-	var start *int64
+	var start, end *int64
 	if len(run.windows) > 0 {
 		start = new(max(slices.Min(slices.Collect(maps.Keys(run.windows)))-marginSeconds, 0))
 	}
+	if run.large.Until != 0 { // A stall of later windows would fail the query of a rule without rows.
+		end = &run.large.Until
+	}
 	err := run.runParallel(ctx, len(run.queriedRuleNames), func(index int) error {
-		return run.cluster.StreamResults(ctx, api.ResultQuery{Rule: run.queriedRuleNames[index], Start: start}, func(result api.Result) error {
+		return run.cluster.StreamResults(ctx, api.ResultQuery{Rule: run.queriedRuleNames[index], Start: start, End: end}, func(result api.Result) error {
 			run.mutex.Lock()
 			defer run.mutex.Unlock()
 			if run.large.isChecked(result.WindowStart) {
