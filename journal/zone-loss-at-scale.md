@@ -2,16 +2,16 @@
 
 | Target | Result |
 |---|---|
-| Settled within 60 s during the loss | **Missed** in the last run on real machines: 64 s, from 95. The changes under "What the second run showed" came after it, and are not measured there |
+| Settled within 60 s during the loss | **Missed** in the second run on real machines: 64 s, from 95. The changes under "What the second run showed" came after it, and are not measured at its load |
 | Acknowledgment p99 under 2 s | Met over the whole loss: 0.77 s, from 1.67. **Missed** in its worst 10 s: 2.3 s, from 11.8 |
 | Cut until the last merge in 6 s | Met without a fault: 4.5 s. **Missed** during the loss: 18 s |
 | No collector reads all node or stream records | Met, except at a stop without a combiner that answers, and for a data directory with files that lacks its record |
 | A loss takes a few transactions | About 860 in its first 30 s with 3,000 simulated collectors, flushes included, for 9,000 closes and registrations. Disk epochs add 3,000 |
 | etcd's bytes do not grow with collectors times workers | **Missed.** Every worker still follows every stream's record. Only the constant is smaller |
 | 45 s with simulated workers that are a fifth busy | **Missed:** 47, 48, 56.5 and 73 s in four seeds |
-| 12M spans/s | Not measured |
+| The first two with 12M spans/s | **Missed:** 70.5 s, and 5.5 s in the worst 10 s. The p99 over the whole loss was 1.6 s. See [the third run](#the-third-run-12m-spanss) |
 
-The real runs had 3,000 collectors, 120 to 123 workers with 2 cores, and 3M spans/s. There was one of each: before these changes, and after nearly all of the first table and [the coordinator's claim](coordinator-claim.md).
+The first two real runs had 3,000 collectors, 120 to 123 workers with 2 cores, and 3M spans/s. There was one of each: before these changes, and after nearly all of the first table and [the coordinator's claim](coordinator-claim.md).
 So they do not separate the changes. The figures for single changes are from benchmarks and the simulator.
 
 ## Where the first 55 s went
@@ -48,6 +48,46 @@ That it caused the 12 of 1,440 that stayed registered is not established. With 6
 
 A first relay replaced itself after 5 silent ticks, so a collector that needs 4.5 s per answer lost half of them. Only failing heartbeats now change the relay.
 Sending heartbeats only while a poll is overdue was not built: it leaves the polls and their handshakes on the coordinator.
+
+## The third run: 12M spans/s
+
+This was one run of commit e7704636, with 144 workers, and 3,000 collectors on 66 machines with 8 cores. The second of three zones, with the coordinator, was cut off for 180 s.
+**Nothing was changed after it, and it was not repeated.** A further run at this size was not available, so no option below is measured.
+
+Times are seconds after the cut-off, to within 1 s. The window that settled last had ended 1 s before it, and needed the next flush's cut, at 13 s.
+
+| Phase | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| A new coordinator has moved the 48 partitions | 5 | 5 | 6 | Four workers were found dead 1.5 s later |
+| They have loaded | 8 | 9 | 12 | One of those four moves, to a worker with a slow CPU |
+| Decide has finished the cut | 28 | 29 | 34 | All waited from 12 to 27 s for one overloaded collector machine. The last was that same worker: it had two partitions, a probe of 1.5 times the median's, and 0.4 of 3 cores idle |
+| Reduce has evaluated it | 39 | 45 | 68 | A slower, saturated machine, whose collector also had a lost owner's stream |
+| Merge has committed it | | | 69 | It waited for that stream |
+
+So the failover took 12 s, decide's wait 16 s, its last worker 6 s, the backlog of 90% of the streams 11 s, and the last stream 23 s.
+
+**Decide's wait.** Of 149 warnings that no node serves a stream, 147 were timeouts of calls to one live machine, and 121 to one of its collectors. The streams' other replicas were in the lost zone, so there was no backup call.
+Before the loss, that machine's host took 2 to 3 of its 8 cores. From 9 to 19 s it had 0.4 idle. At least two of its collectors were silent for long enough that their peers closed their streams.
+
+**The retries overloaded one zone.** The generator times out after 10 s, and retries at the next collector, which for every lost collector is in the third zone.
+From 9 to 19 s that zone's machines appended 2.0 times their usual bytes and had 1.3 idle cores. The first zone's appended 1.55 times, and had 2.5.
+
+**The last stream.** Its reducer's machine needed 2.7 cores before the loss, where the median needed 2.1 for the same bytes. From 29 to 99 s it had 0.3 to 0.6 idle cores.
+From 49 to 99 s, its 45 collectors' reducers computed for 30 to 46 s per second, which includes their wait for a core, and fetched for 1 to 4 s. Eight of the 44 remaining machines had under one idle core, and the median had 2.2.
+In 17 of the loss's 18 flushes, the last reducer was on one of four of those. A slow reducer loses a stream 8 s after most other streams are current, so not before about 47 s. Such moves are not logged, so it is unknown whether this stream moved.
+
+**Acknowledgments.** The loss itself cost little: 1,060 appends were hedged within 2 s, and the median generator's p99 was 0.6 s until 9 s. It was 4.2 and 5.5 s in the next two intervals of 10 s, and 1.0 to 1.7 s in the following minute.
+Those two intervals had the retries. Of 1,032 hedges from 11 to 19 s, 715 were for a peer in the third zone.
+The generators may have added to it. Their sockets rose from 8,900 to 23,400 each, and the last error of 28 of the 30 was "too many open files".
+
+| Option | What it could gain | Why it was not built |
+|---|---|---|
+| Count a reducer's lag while most streams are behind, and move its streams sooner | Part of the 23 s | The candidates are ranked by their streams, not by their machines' idle cores. A wrong move repeats a flush while CPU time is scarce, and [the present limits](reducer-assignment.md) would need a new run |
+| Let an overloaded collector serve digests before it admits requests | Part of the 16 s | That collector has no profile, so it is unknown what used its time. The direct calls of 144 partitions, with a new TLS handshake after each timeout, may have added to it |
+| Start no merge of blocks on a worker that loads a partition | 8 to 9 s of CPU time on 3 of the 6 such workers with a profile | Those merges were already running in the loads' first second, and the three had loaded by 9 s |
+| Spread the generator's retries over all zones | A smaller burst | It changes the test, and real clients may also retry in one zone |
+
+**Wrong guess:** that the warnings were timeouts of calls to dead nodes. Those failed at once. Three workers and two collectors did time out on the lost member of etcd, but the workers only until 5 s.
 
 ## Waiting calls
 
