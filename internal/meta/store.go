@@ -60,6 +60,9 @@ var ErrConflict = errors.New("metadata transaction conflict")
 // ErrOverloaded reports that the store has refused a call because it is behind in applying transactions.
 var ErrOverloaded = errors.New("the metadata store has too many requests")
 
+// ErrTimeout reports that a call has exceeded its deadline. The store may be slow, unreachable, or without a quorum.
+var ErrTimeout = errors.New("the metadata call has timed out")
+
 // Store is safe for concurrent use. Every call returns within a few seconds, or proportionally more for a very large range.
 type Store interface {
 	// Read returns the entries of all ranges at one revision, which is no older than any transaction

@@ -20,28 +20,43 @@ const (
 	// maxStopRetryDelay is below the timeout of a metadata call, so a stop without a quorum waits for no second one.
 	maxStopRetryDelay = 2 * time.Second
 	maxStopRetryCount = 2
-	// overloadRetryTimeout keeps both steps of a stop within the 120 s that the Helm chart and the systemd unit allow.
-	overloadRetryTimeout = 45 * time.Second
+	// overloadRetryTimeout keeps a stop, with its last attempt, within the 120 s that the Helm chart and the systemd unit allow.
+	overloadRetryTimeout = 90 * time.Second
 	// The delay after an overload is random, below a limit that doubles from initialOverloadBackoff to maxOverloadBackoff.
 	initialOverloadBackoff, maxOverloadBackoff = 2 * time.Second, 8 * time.Second
 )
 
-// retryStopStep repeats step after a prompt failure, as of a metadata member that is stopping too. The next call goes to
-// another member. After meta.ErrOverloaded it repeats step with backoff after any failure, because an overloaded store
-// also lets calls time out.
-func (node *Node) retryStopStep(step func() error) error {
-	scheduler := node.environment.Scheduler
-	startTime, backoff, isOverloaded := scheduler.Uptime(), initialOverloadBackoff, false
+// stopRetrier repeats the steps of one stop, which share deadline and isOverloaded.
+type stopRetrier struct {
+	environment *state.Environment
+	// deadline is the uptime after which no backoff begins.
+	deadline time.Duration
+	// isOverloaded is true after the first meta.ErrOverloaded.
+	isOverloaded bool
+}
+
+func newStopRetrier(environment *state.Environment) *stopRetrier {
+	return &stopRetrier{environment: environment, deadline: environment.Scheduler.Uptime() + overloadRetryTimeout}
+}
+
+// runStep repeats step after a prompt failure, as of a metadata member that is stopping too. The next call goes to
+// another member. It repeats step with backoff after any failure once the store is overloaded, and after meta.ErrTimeout
+// if the polls show that the store has committed other transactions during that attempt.
+func (retrier *stopRetrier) runStep(step func() error) error {
+	scheduler, view := retrier.environment.Scheduler, &retrier.environment.View
+	startTime, backoff := scheduler.Uptime(), initialOverloadBackoff
 	for retryCount := 0; ; retryCount++ {
+		startRevision := view.Get().Revision
 		err := step()
-		isOverloaded = isOverloaded || errors.Is(err, meta.ErrOverloaded)
-		switch elapsed := scheduler.Uptime() - startTime; {
+		retrier.isOverloaded = retrier.isOverloaded || errors.Is(err, meta.ErrOverloaded)
+		isSlow := errors.Is(err, meta.ErrTimeout) && view.Get().Revision > startRevision
+		switch now := scheduler.Uptime(); {
 		case err == nil:
 			return nil
-		case isOverloaded && elapsed < overloadRetryTimeout:
-			platform.Sleep(scheduler, min(time.Duration(scheduler.GenerateRandom()%uint64(backoff)), overloadRetryTimeout-elapsed))
+		case (retrier.isOverloaded || isSlow) && now < retrier.deadline:
+			platform.Sleep(scheduler, min(time.Duration(scheduler.GenerateRandom()%uint64(backoff)), retrier.deadline-now))
 			backoff = min(2*backoff, maxOverloadBackoff)
-		case retryCount >= maxStopRetryCount || elapsed >= maxStopRetryDelay:
+		case retryCount >= maxStopRetryCount || now-startTime >= maxStopRetryDelay:
 			return err
 		}
 	}

@@ -281,9 +281,10 @@ func (node *Node) Stop() {
 	node.streams.FreezeAll()
 	defer node.exports.closeDestinations()
 	defer node.loops.Stop(stopTimeout)
-	if err := node.retryStopStep(func() error { return node.streams.CloseFrozenStreams(stream.CopyAll) }); err != nil {
+	retrier := newStopRetrier(node.environment)
+	if err := retrier.runStep(func() error { return node.streams.CloseFrozenStreams(stream.CopyAll) }); err != nil {
 		node.environment.Logger.Warn("streams stay open until their other replica closes them, or this node returns", "error", err)
-	} else if err := node.retryStopStep(node.deregisterCollector); err != nil {
+	} else if err := retrier.runStep(node.deregisterCollector); err != nil {
 		node.environment.Logger.Warn("this collector stays registered", "error", err)
 	}
 }

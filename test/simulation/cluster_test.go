@@ -29,6 +29,8 @@ type machine struct {
 	clockOffset time.Duration
 	zone        string
 	host        string // Empty for the ID.
+	// checkCommit, unless nil, precedes each of the node's commits, and fails it by returning an error.
+	checkCommit func(*simulation.Process) error
 	// isReduceSlow keeps the node's flushes from finishing, while it does everything else on time.
 	isReduceSlow bool
 	// areRuleSetsUnreadable fails the node's reads of rule sets, as timeouts on a slow link do.

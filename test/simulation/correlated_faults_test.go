@@ -43,6 +43,11 @@ func (store slowStepStore) Commit(conditions []meta.Condition, writes []meta.Wri
 	for len(writes) > 0 && isSlow(writes[len(writes)-1]) { // A task writes its own record last.
 		platform.Sleep(store.process, time.Second)
 	}
+	if check := store.machine.checkCommit; check != nil {
+		if err := check(store.process); err != nil {
+			return 0, err
+		}
+	}
 	if store.machine.streamConflictCount > 0 && len(writes) > 0 &&
 		strings.HasPrefix(writes[len(writes)-1].Key, state.KindStream.Range().Start) {
 		store.machine.streamConflictCount--

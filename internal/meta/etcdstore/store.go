@@ -16,7 +16,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -53,12 +55,21 @@ func (store *Store) sendTransaction(request *etcdserverpb.TxnRequest) (*etcdserv
 	response, err := etcdserverpb.NewKVClient(connection).Txn(ctx, request)
 	if err != nil {
 		store.leaveMember(connection, failureCount)
-		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			err = meta.ErrOverloaded
-		}
-		return nil, fmt.Errorf("etcd at %s: %w", connection.Target(), err)
+		return nil, fmt.Errorf("etcd at %s: %w", connection.Target(), ClassifyError(err))
 	}
 	return response, nil
+}
+
+// ClassifyError maps the error of a gRPC call to meta.ErrOverloaded or meta.ErrTimeout, and returns any other unchanged.
+func ClassifyError(err error) error {
+	switch {
+	// rpctypes.Error compares only the message. etcd sends this one with codes.Unknown, not with the code that it declares.
+	case errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
+		return meta.ErrOverloaded
+	case status.Code(err) == codes.DeadlineExceeded:
+		return fmt.Errorf("%w: %w", meta.ErrTimeout, err)
+	}
+	return err
 }
 
 func computeChecksum(key, value []byte) uint32 {

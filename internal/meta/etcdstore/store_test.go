@@ -80,22 +80,31 @@ func TestRangesOfOneCallShareThePageSize(t *testing.T) {
 	}
 }
 
-// overloadedServer is an etcd that is behind in applying its log.
-type overloadedServer struct {
+// failingServer is an etcd that fails each transaction with err.
+type failingServer struct {
 	etcdserverpb.UnimplementedKVServer
+	err error
 }
 
-func (overloadedServer) Txn(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	return nil, rpctypes.ErrGRPCRequestTooManyRequests
+func (server failingServer) Txn(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	return nil, server.err
 }
 
-func TestTooManyRequestsIsErrOverloaded(t *testing.T) {
-	store, err := Open([]string{startServer(t, overloadedServer{})}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
-	if _, err := store.Commit(nil, nil); !errors.Is(err, meta.ErrOverloaded) {
-		t.Errorf("Commit returns %v, expected ErrOverloaded", err)
+func TestCommitClassifiesErrors(t *testing.T) {
+	for _, test := range []struct{ sent, expected error }{
+		// etcd's handler returns this value. It has no gRPC status, so it arrives with codes.Unknown.
+		{rpctypes.ErrTooManyRequests, meta.ErrOverloaded},
+		{rpctypes.ErrGRPCRequestTooManyRequests, meta.ErrOverloaded},
+		{context.DeadlineExceeded, meta.ErrTimeout},
+		{rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCNoSpace},
+	} {
+		store, err := Open([]string{startServer(t, failingServer{err: test.sent})}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := store.Commit(nil, nil); !errors.Is(err, test.expected) {
+			t.Errorf("Commit returns %q after the server's %q, expected %q", err, test.sent, test.expected)
+		}
+		_ = store.Close()
 	}
 }
