@@ -22,6 +22,22 @@ So the answer depended on an estimate of costs, and on the sizes of blocks. Root
 | Scan only for the result's filter | `{ rare } >> { kind = server }` would read everything |
 | Do so whenever the budget has been exceeded | In a large cluster it always is |
 
-**Cost:** a search of an hour that has few results and scans for a parent reads the indexes of a quarter to a half more blocks. For a short range the planner now prefers the result's filter, unless the other is far rarer. Neither was timed.
+**Cost:** a search of an hour that has few results and scans for a parent reads the indexes of a quarter to a half more blocks. For a short range the planner now prefers the result's filter, unless the other is far rarer.
 
 **Tests:** 240 seeds pass, among them those 7. `TestSearchFindsMatchWhoseParentEndsOutsideRange` fails without the fix for each of its three queries. The stress test has four forms of query, no step of the clock, and no real processes.
+
+## The cost for a short range
+
+An independent tester (a model) timed it in a simulated cluster with 480,000 stored spans in 32 minutes. The budget for adjacent blocks was lowered to half of the range's bytes, as in a large cluster.
+A search whose only filters were indirect, and which had few results, took up to 5 times as long. So the planner can now also evaluate all traces of the range, if that costs less than the near blocks.
+
+| CPU ms for a range of one minute, in one run each | Before the fix | With it | Now |
+|---|---|---|---|
+| `{ rootServiceName = "service-1" }`, 20 results | 14 | 14 | 18 |
+| `{ rootServiceName = "service-1" && traceDuration > 1s }` | 30 | 148 | 68 |
+| `{ trace:errorCount > 3 }` | 62 | 256 | 68 |
+| `{ resource.service.name = "service-1" } > {} \| count() > 4` | 64 | 320 | 83 |
+| `{ span.customer = 7 } >> { status = error }` | 33 | 88 | 85 |
+| `{ root.span.customer = 7 }` | 29 | 82 | 82 |
+
+The rest is the price of the complete answer. A search with a single filter on the span itself is not affected.

@@ -22,6 +22,8 @@ const (
 	evaluatedGroupCost, evaluatedTraceCost, minCost = 3, 0.05, 0.1
 	// indirectCostFactor prefers a condition on the spans of the result, because it also orders the traces.
 	indirectCostFactor = 2
+	// Below minNearRatio, the near blocks of a single indirect condition cost too little to justify an estimate.
+	minNearRatio = 1
 )
 
 // listTraceConditions returns the conditions among which selectTraceCondition chooses.
@@ -30,23 +32,38 @@ func listTraceConditions(search *traceql.Search) (conditions []traceql.Expressio
 		conditions = append(conditions, condition)
 		return 0
 	})
+	if hasOnlyIndirectConditions(search) {
+		conditions = append(conditions, spanset.True)
+	}
 	return conditions
+}
+
+// hasOnlyIndirectConditions reports whether only a scan of all spans of the range can avoid scanNearBlocks.
+func hasOnlyIndirectConditions(search *traceql.Search) bool {
+	const prohibitiveFactor = 1e9
+	return spanset.SelectTraceCondition(search.Pipeline, prohibitiveFactor, func(traceql.Expression) float64 { return 1 }).IsIndirect
 }
 
 // selectTraceCondition takes the costs of listTraceConditions, or none, and the result of measureNearRatio, or 0.
 func selectTraceCondition(search *traceql.Search, costs []float64, nearRatio float64) spanset.TraceCondition {
-	return spanset.SelectTraceCondition(search.Pipeline, indirectCostFactor*(1+nearRatio), func(traceql.Expression) (cost float64) {
+	selected := spanset.SelectTraceCondition(search.Pipeline, indirectCostFactor*(1+nearRatio), func(traceql.Expression) (cost float64) {
 		if len(costs) > 0 {
 			cost, costs = costs[0], costs[1:]
 		}
 		return cost + minCost
 	})
+	// The remaining cost is that of spanset.True. It has the factor too, so that only the near blocks make it cheaper.
+	if len(costs) > 0 && indirectCostFactor*(costs[0]+minCost) < selected.Cost {
+		return spanset.TraceCondition{Expression: spanset.True, Cost: costs[0] + minCost}
+	}
+	return selected
 }
 
-// estimateCosts returns nil if there is no choice. blocks are in the order of the scan.
+// estimateCosts returns nil if there is no choice that matters. blocks are in the order of the scan.
 func (current *operation) estimateCosts(query TraceQuery, blocks []*state.Object) (costs []float64, err error) {
 	conditionCount := len(listTraceConditions(query.search))
-	if conditionCount < 2 || len(blocks) == 0 {
+	hasSingleFilter := conditionCount == 2 && hasOnlyIndirectConditions(query.search)
+	if conditionCount < 2 || len(blocks) == 0 || hasSingleFilter && current.measureNearRatio(query.Times) < minNearRatio {
 		return nil, nil
 	}
 	sample := slices.DeleteFunc(slices.Clone(blocks[:min(len(blocks), firstBlockCount)]), func(block *state.Object) bool {
