@@ -38,6 +38,8 @@ const (
 type quotaClients struct {
 	*cluster
 	received, refused, rejected [3]int64
+	// The ages of a service's spans in one request range from 0 to maxAge.
+	maxAge time.Duration
 }
 
 func runQuotaScenario(t *testing.T, relaysPolls bool, scenario func(*quotaClients)) {
@@ -79,9 +81,10 @@ func (clients *quotaClients) expectCondition(isMet bool, format string, argument
 func (clients *quotaClients) sendRequest(spanCounts [3]int64) {
 	var spans []testSpan
 	for service, spanCount := range spanCounts {
-		for range spanCount {
+		for index := range spanCount {
+			endTime := clients.Now().Add(-clients.maxAge * time.Duration(index) / time.Duration(spanCount))
 			traceID := pcommon.TraceID(fmt.Appendf(nil, "%016x", clients.Random.Uint64()))
-			spans = append(spans, testSpan{traceID: traceID, service: service, endTime: clients.Now(), isError: clients.DrawChance(0.1)})
+			spans = append(spans, testSpan{traceID: traceID, service: service, endTime: endTime, isError: clients.DrawChance(0.1)})
 		}
 	}
 	isAlsoWorker := func(candidate *machine) bool { return len(candidate.roles) > 1 }
@@ -173,5 +176,20 @@ func TestQuotaHoldsWithRelaysAndANewCoordinator(t *testing.T) {
 		clients.startActivity(10*time.Second, clients.machines[slices.IndexFunc(clients.machines, func(other *machine) bool { return other.id == leaderID })].killNode)
 		clients.checkRate("takeover", clients.sendTraffic(60))
 		clients.expectCondition(clients.readSnapshot().Coordinator.Leader.ID != leaderID, "the coordinator is still %s", leaderID)
+	})
+}
+
+// A Collector that batches in its exporter merges its queue with the newest spans.
+func TestMergedQueueOfGatewayCausesNoRefusal(t *testing.T) {
+	runQuotaScenario(t, false, func(clients *quotaClients) {
+		clients.maxAge = 15 * time.Second
+		clients.sendRequest([3]int64{quietService: 150, unownedService: 150})
+		clients.maxAge = 0
+		for range 200 {
+			clients.sleep(100 * time.Millisecond)
+			clients.sendRequest([3]int64{quietService: 1, unownedService: 1})
+		}
+		clients.sleep(5 * time.Second)
+		clients.expectCondition(clients.received[quietService] == 350, "%d spans of quiet are received, expected 350", clients.received[quietService])
 	})
 }

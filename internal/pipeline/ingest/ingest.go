@@ -59,6 +59,8 @@ type admission struct {
 	newestEndTime                                 int64
 	firstRejectedEndTime                          int64
 	rejections                                    requestRejections
+	// delayedCount valid spans end at or before maxDelayedEndTime.
+	delayedCount, maxDelayedEndTime int64
 	// overQuotaCount spans were removed from the request, for quotaCause.
 	overQuotaCount int64
 	quotaCause     string
@@ -108,6 +110,9 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	}
 	endTime := int64(span.EndUnixNanos / 1e9)
 	digester.newestEndTime = max(digester.newestEndTime, endTime)
+	if endTime <= digester.maxDelayedEndTime {
+		digester.delayedCount++
+	}
 	entry := digest.Admission{Window: endTime - endTime%digester.windowSeconds}
 	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
 		digester.admittedCount++
@@ -145,8 +150,11 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	if program := ingester.rollout.Current().KeepProgram; program != pass.keepProgram {
 		pass.keepProgram, pass.keepEvaluator = program, ingester.newKeepEvaluator(program)
 	}
-	now := max(view.FindAdmissionTime(), environment.Scheduler.Now().Unix())
-	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}
+	now := environment.Scheduler.Now().Unix()
+	pass.admission = admission{
+		minEndTime: view.Floor, maxEndTime: max(view.FindAdmissionTime(), now) + state.ToSeconds(environment.Settings.MaxClockSkew) + 1,
+		lowestWindow: math.MaxInt64, maxDelayedEndTime: now - quota.MinDelaySeconds,
+	}
 	if err := pass.scanner.ValidateExceptAttributes(request, pass.addSpan); err != nil {
 		return err
 	}

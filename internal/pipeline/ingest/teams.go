@@ -106,7 +106,7 @@ func (ingester *Ingester) chargeTeams(shares teamShares, result *admission) {
 	}
 	uptime := ingester.environment.Scheduler.Uptime()
 	// The client of a request with one team's spans retries a refusal, so it needs no credit.
-	isDelayed := len(shares) > 1 && ingester.environment.Scheduler.Now().Unix()-result.newestEndTime >= quota.MinDelaySeconds
+	isDelayed := len(shares) > 1 && quota.IsDelayed(result.delayedCount, result.admittedCount+result.outOfWindowCount)
 	for _, share := range shares {
 		counts := usage.Counts{Requests: 1}
 		if share.isAdmitted {

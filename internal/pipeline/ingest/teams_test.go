@@ -91,15 +91,15 @@ func TestRequestWithoutAdmittedSpanIsRefused(t *testing.T) {
 func TestOnlyDelayedRequestsOfSeveralTeamsExceedTheBurst(t *testing.T) {
 	for _, test := range []struct {
 		teamCount    int
-		delaySeconds int64
+		delayedCount int64 // Of 100 spans.
 		expected     bool
-	}{{2, 60, true}, {1, 60, false}, {2, -60, false}} {
+	}{{2, 100, true}, {2, 40, true}, {1, 100, false}, {2, 25, false}, {2, 0, false}} {
 		ingester, set := newExhaustedIngester(t)
-		team, scheduler := &set.List()[9], ingester.environment.Scheduler
+		team := &set.List()[9]
 		shares := teamShares{{team, 200 * team.MaxSpansPerSecond, true}, {&noTeam, 1, true}}[:test.teamCount]
-		ingester.chargeTeams(shares, &admission{newestEndTime: scheduler.Now().Unix() - test.delaySeconds})
+		ingester.chargeTeams(shares, &admission{admittedCount: 100, delayedCount: test.delayedCount})
 		if actual := ingester.Quotas.AdmitSpans(team, 1, 0, nil); actual != test.expected {
-			t.Errorf("with %d teams and a delay of %d s, AdmitSpans returned %t, expected %t", test.teamCount, test.delaySeconds, actual, test.expected)
+			t.Errorf("with %d teams and %d delayed spans, AdmitSpans returned %t, expected %t", test.teamCount, test.delayedCount, actual, test.expected)
 		}
 	}
 }

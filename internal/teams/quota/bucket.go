@@ -1,11 +1,17 @@
 package quota
 
 const (
-	// MinDelaySeconds is the age of its newest span from which a request counts as delayed.
+	// MinDelaySeconds is the age from which a span counts as delayed.
 	MinDelaySeconds = minBurstSeconds
 	// maxCreditSeconds of unused quota remain available to delayed spans. A Collector retries for that long by default.
 	maxCreditSeconds = 300
 )
+
+// IsDelayed reports whether a request with spanCount spans, of which delayedCount are delayed, may use credit. A gateway
+// can merge its whole queue with new spans, whereas few spans of an SDK's batch are delayed.
+func IsDelayed(delayedCount, spanCount int64) bool {
+	return delayedCount > 0 && 3*delayedCount >= spanCount
+}
 
 // leakyBucket holds the admitted spans that a quota has not drained. The zero value is empty, and has all of its credit.
 //
