@@ -67,7 +67,8 @@ type traceSummarizer struct {
 	// span and filterTests make it a spanset.Span.
 	span        otlp.Span
 	filterTests []func(*otlp.Span) bool
-	isCounted   bool // The summary's times, root and evidence have all spans.
+	root        spanset.Node // Valid if HasRoot.
+	isCounted   bool         // The summary's times, root and evidence have all spans.
 }
 
 func (current *operation) summarizeTrace(id otlp.TraceID, query *TraceQuery) (TraceSummary, error) {
@@ -137,18 +138,28 @@ func (summarizer *traceSummarizer) countSpan(stored traceblock.StoredSpan) error
 	}
 	summary.ID, summary.EndUnixNanos = span.TraceID, max(summary.EndUnixNanos, span.EndUnixNanos)
 	summary.StartUnixNanos = min(summary.StartUnixNanos, span.StartUnixNanos, span.EndUnixNanos)
-	if span.ParentSpanID == (otlp.SpanID{}) && !summary.HasRoot {
+	if span.ParentSpanID != (otlp.SpanID{}) {
+		return nil
+	}
+	if node := describeNode(span); !summary.HasRoot || node.IsPreferredTo(&summarizer.root) {
+		summarizer.root = node
 		summary.HasRoot, summary.RootService, summary.RootName = true, truncateText(span.Envelope.FindServiceName()), truncateText(span.Name)
 	}
 	return nil
+}
+
+func describeNode(span *otlp.Span) spanset.Node {
+	return spanset.Node{
+		ID: span.SpanID, ParentID: span.ParentSpanID, Kind: span.Kind, StatusCode: span.StatusCode,
+		StartUnixNanos: span.StartUnixNanos, EndUnixNanos: span.EndUnixNanos,
+	}
 }
 
 func (summarizer *traceSummarizer) LoadSpan() *otlp.Span { return &summarizer.span }
 
 func (summarizer *traceSummarizer) ReadNode(node *spanset.Node) {
 	span := &summarizer.span
-	node.ID, node.ParentID, node.Kind, node.StatusCode = span.SpanID, span.ParentSpanID, span.Kind, span.StatusCode
-	node.StartUnixNanos, node.EndUnixNanos = span.StartUnixNanos, span.EndUnixNanos
+	*node = describeNode(span)
 	for index, test := range summarizer.filterTests {
 		if test(span) {
 			node.Filters |= 1 << index

@@ -155,3 +155,23 @@ func TestRelatedBlocksAreThoseOfOnePartitionWithinLimit(t *testing.T) {
 		t.Errorf("the related blocks are %v, expected %s and %s", actual, long.Name, next.Name)
 	}
 }
+
+func TestSummaryNamesPreferredRootInAnyOrderOfArrival(t *testing.T) {
+	for _, starts := range [][]pcommon.Timestamp{{1, 2}, {2, 1}} {
+		traces := ptrace.NewTraces()
+		spans := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+		for _, start := range starts {
+			span := spans.AppendEmpty()
+			span.SetTraceID(pcommon.TraceID{1})
+			span.SetSpanID(pcommon.SpanID{byte(start)})
+			span.SetName([]string{1: "earlier", 2: "later"}[start])
+			span.SetStartTimestamp(1_800_000_000e9 + start)
+			span.SetEndTimestamp(1_800_000_001e9)
+		}
+		for _, text := range []string{`{}`, `{ rootName = "earlier" }`} {
+			if summary := summarizeFromTables(t, text, otlp.TraceID{1}, storeParts(t, []ptrace.Traces{traces})); summary.RootName != "earlier" {
+				t.Errorf("%s with starts=%d: RootName is %q, expected \"earlier\"", text, starts, summary.RootName)
+			}
+		}
+	}
+}

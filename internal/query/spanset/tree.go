@@ -64,11 +64,12 @@ func resetTable[Element any](table []Element, length int) []Element {
 
 // isPreferred reports whether a span is a better parent or root than other, which may be noSpan.
 func (spans *tree) isPreferred(index, other int32) bool {
-	if other == noSpan {
-		return true
-	}
-	left, right := &spans.nodes[index], &spans.nodes[other]
-	return cmp.Or(toInteger(right.Kind == kindServer)-toInteger(left.Kind == kindServer), compareNodes(left, right)) < 0
+	return other == noSpan || spans.nodes[index].IsPreferredTo(&spans.nodes[other])
+}
+
+// IsPreferredTo reports whether node is a better parent or root than other.
+func (node *Node) IsPreferredTo(other *Node) bool {
+	return cmp.Or(toInteger(other.Kind == kindServer)-toInteger(node.Kind == kindServer), compareNodes(node, other)) < 0
 }
 
 // findSlot returns the slot of id, or an empty one.
