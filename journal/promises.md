@@ -10,6 +10,9 @@ All runs used one busy machine, windows of 5 or 10 s, and at most 500 spans/s. S
 
 ## The runs
 
+They began at commit 1bc51bd9. The longest fault run had 34 faults and changes, and 385,000 spans.
+Shorter runs of Faults, Interfaces and Combiners were repeated at commit 64973ad4, with about 247,000 spans, and had no violation.
+
 | Run | Cluster and faults | Checked by |
 |---|---|---|
 | Faults | `test/faults` with `-trace-rules`, and the new `split` and `change_settings` beside its faults | The reference evaluator: every sealed row, audit and trace |
@@ -106,6 +109,7 @@ The manual now says when status learns of corruption.
 `test/faults` now takes the level again after a split, and keeps its limit of 25%.
 
 **False alarms.** With a trace memory of 5 s, a root that a fault delays is `old_root`, as documented. The checks of `-interfaces` did not know that rules across spans seal and are sent later.
+A folded span can reappear as the rejected copy that a paused collector stores later, and still counts as folded.
 After a failover, remote write repeats samples that are older than its newest.
 For a few seconds after a new coordinator started with wrong clocks, `as_of` followed them, which is a known issue.
 
