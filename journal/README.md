@@ -152,6 +152,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The cost per span after combiners and compressed appends](cost-after-combiners.md)
 - [The cost per span after long dictionaries](cost-after-dictionaries.md)
 - [Cache misses, decoding and the memory of chains](cache-misses.md)
+- [The final costs per span](final-costs.md)
 
 ## Tests and assumptions
 

@@ -8,7 +8,7 @@ With 1,400 rules, Spanfold processes **99,000 spans per CPU-second**: 8.8 times 
 Collector with the same rules, each at 70% of its maximum rate. At 10,000 spans/s the ratio is 3.7.
 The first ratio meets its [target](#targets) of 8, and the second misses its target of 4.
 
-![Spans per CPU-second of Spanfold, its baseline and the Collector](../docs/images/cost.svg)
+![Spans per CPU-second of Spanfold, its baseline and the Collector](cost-0.1.0.svg)
 
 The host was short of CPU time in round 1, which widens the ranges. An [earlier series](baseline.md#three-rounds-at-c642e08)
 of the same source, with an older compiler profile and on a contended host, gave 91,002 spans per CPU-second and an ack p99 of 259 ms.
@@ -162,6 +162,8 @@ at 49,000 spans/s with an ack p99 of 3.8 s.
 | 3x burst for 60 s from 30% load, or the loss of a node | No refusal from a healthy collector | None ([one run each](#scale-and-sizing)) | Met |
 
 ### Reproducing
+
+Use the scripts of release 0.4.0.
 
 ```sh
 git worktree add ../baseline baseline && make -C ../baseline build
