@@ -2,7 +2,7 @@
 
 | Per span | Target | Measured at 50d0ccff |
 |---|---|---|
-| CPU time at 3,333 spans/s per collector | Half of 0.4.0 | **Missed:** 0.96 to 1.02 in the steady state, and 1.02 to 1.06 until the last seal. Both are on one machine and without compaction |
+| CPU time at 3,333 spans/s per collector | Half of 0.4.0 | **Missed:** 0.96 to 1.02 in the steady state, and 1.01 to 1.06 until the last seal. Both are on one machine and without compaction |
 | CPU time with busy collectors | Half | **Missed:** 1.02 to 1.05, and 1.03 to 1.06 |
 | CPU time at the large size, relative to the reference size | 1.15 | **Not measured.** See [the earlier run](large-size.md) |
 | Bytes between zones | 120 | Met: 105 and 100, from 157 and 130. With 6 collectors and compaction, 119 before the last seal and up to 9 after it |
