@@ -153,6 +153,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The cost per span after long dictionaries](cost-after-dictionaries.md)
 - [Cache misses, decoding and the memory of chains](cache-misses.md)
 - [The final costs per span](final-costs.md)
+- [The final measurements of reads](final-reads.md)
 
 ## Tests and assumptions
 
