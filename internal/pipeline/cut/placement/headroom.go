@@ -47,7 +47,7 @@ func findMedianProgress(cursors []*state.StepCursor) state.Progress {
 
 // observeTick must be called once per tick.
 func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, poll *polling.Result) {
-	now, loadPercent := poll.EndUptime, findMedianLoadPercent(poll)
+	now, loadPercent := poll.EndUptime, poll.FindMedianLoadPercent()
 	monitor.hasSpareCPU = loadPercent > 0 && loadPercent <= maxSpareLoadPercent
 	findMedian := func(step state.Kind) state.Progress { return findMedianProgress(snapshot.Cursors.ListStep(step)) }
 	settings, stored := snapshot.Settings, findMedian(state.KindStore)
@@ -84,19 +84,4 @@ func hasBusyMedianStore(snapshot *state.Snapshot) bool {
 		busyCount += encodeFlag(snapshot.Cursors.Store[index].Cut < reducedCut)
 	}
 	return 2*busyCount > len(snapshot.Cursors.Store)
-}
-
-// findMedianLoadPercent returns the upper median over the workers that have reported a sample, or 0.
-func findMedianLoadPercent(poll *polling.Result) int {
-	var loadPercents []int
-	for _, report := range poll.LastReports {
-		if report.CPU.ProbeDuration > 0 {
-			loadPercents = append(loadPercents, report.CPU.LoadPercent)
-		}
-	}
-	if len(loadPercents) == 0 {
-		return 0
-	}
-	slices.Sort(loadPercents)
-	return loadPercents[len(loadPercents)/2]
 }

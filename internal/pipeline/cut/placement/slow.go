@@ -83,7 +83,7 @@ func (speed workerSpeed) addAnswer(isSlow bool) workerSpeed {
 // updateSpeeds must be called once per tick.
 func (detector *slowDetector) updateSpeeds(poll *polling.Result) {
 	previous, previousLoaded := detector.speeds, detector.loadedSpeeds
-	loadedPercent := max(int(minLoadRatio*float64(findMedianLoadPercent(poll))), minLoadedPercent)
+	loadedPercent := max(int(minLoadRatio*float64(poll.FindMedianLoadPercent())), minLoadedPercent)
 	detector.speeds, detector.loadedSpeeds, detector.medianProbeDuration = map[string]workerSpeed{}, map[string]workerSpeed{}, poll.FindMedianProbeDuration()
 	for id, report := range poll.LastReports {
 		speed, loadedSpeed := previous[id], previousLoaded[id]

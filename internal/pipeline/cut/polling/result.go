@@ -2,6 +2,7 @@
 package polling
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,19 +60,31 @@ func (poll *Result) IsDecideServing(snapshot *state.Snapshot) bool {
 	})
 }
 
-// FindMedianProbeDuration returns the lower median over the workers that have reported one, or 0.
-func (poll *Result) FindMedianProbeDuration() time.Duration {
-	var durations []time.Duration
+// findMedians returns the lower and the upper median of getValue over the workers that have reported a CPU sample, or 0 and 0.
+func findMedians[Value cmp.Ordered](poll *Result, getValue func(*state.Report) Value) (lower, upper Value) {
+	var values []Value
 	for _, report := range poll.LastReports {
 		if report.CPU.ProbeDuration > 0 {
-			durations = append(durations, report.CPU.ProbeDuration)
+			values = append(values, getValue(report))
 		}
 	}
-	if len(durations) == 0 {
-		return 0
+	if len(values) == 0 {
+		return lower, upper
 	}
-	slices.Sort(durations)
-	return durations[(len(durations)-1)/2]
+	slices.Sort(values)
+	return values[(len(values)-1)/2], values[len(values)/2]
+}
+
+// FindMedianProbeDuration returns the lower median over the workers that have reported one, or 0.
+func (poll *Result) FindMedianProbeDuration() time.Duration {
+	lower, _ := findMedians(poll, func(report *state.Report) time.Duration { return report.CPU.ProbeDuration })
+	return lower
+}
+
+// FindMedianLoadPercent returns the upper median over the workers that have reported one, or 0.
+func (poll *Result) FindMedianLoadPercent() int {
+	_, upper := findMedians(poll, func(report *state.Report) int { return report.CPU.LoadPercent })
+	return upper
 }
 
 // IsDead reports whether a node is unreachable, or cannot do its work although it answers.
